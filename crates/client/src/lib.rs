@@ -25,6 +25,7 @@ pub use calls::to_milliseconds;
 pub use consumer::{Consumer, ConsumerOptions, Delivery};
 pub use error::{Error, Result};
 pub use events::{EventConnection, EventStream};
+pub use retry::retry_call;
 pub use server::{HandlerError, Server, ServerBuilder};
 pub use task::Task;
 pub use transport::Client;

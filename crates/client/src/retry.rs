@@ -25,9 +25,7 @@ impl Backoff {
 }
 
 /// Repeats an idempotent call until it succeeds or fails permanently.
-pub(crate) async fn retry_call<T, F: Future<Output = Result<T>>>(
-    call: impl Fn() -> F,
-) -> Result<T> {
+pub async fn retry_call<T, F: Future<Output = Result<T>>>(call: impl Fn() -> F) -> Result<T> {
     let mut backoff = Backoff::default();
     loop {
         match call().await {

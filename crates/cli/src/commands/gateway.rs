@@ -22,7 +22,10 @@ pub struct GatewayArguments {
 impl GatewayArguments {
     /// Sets up logging and limits, and returns the gateway's agent.
     pub async fn set_up_process(&self) -> Result<Agent> {
-        initialize_logging(&self.log, LogFormat::Text)?;
+        // The MCP library logs whole requests and results, which contain payloads.
+        let directives = self.log.split(',').filter(|directive| !directive.contains("rmcp"));
+        let filter = directives.chain(["rmcp=off"]).collect::<Vec<_>>().join(",");
+        initialize_logging(&filter, LogFormat::Text)?;
         process::raise_descriptor_limit();
         let client = self.node.create_client()?;
         let info = client.get_agent(&self.agent).await?;

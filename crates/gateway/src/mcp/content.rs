@@ -33,6 +33,10 @@ pub(super) fn describe_message(handle: &str, message: &ReceivedMessage, offset: 
     description
 }
 
+pub(super) fn is_last_part(message: &ReceivedMessage, offset: usize) -> bool {
+    message.payload.bytes.len().saturating_sub(offset) <= PART_BYTES
+}
+
 /// Returns the encoding, the part that starts at `offset`, and the offset of its end.
 fn extract_part(payload: &Payload, offset: usize) -> (&'static str, String, usize) {
     let start = offset.min(payload.bytes.len());

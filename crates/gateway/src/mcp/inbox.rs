@@ -1,71 +1,90 @@
-//! The model's consumer. It claims messages only while the model reads, and acknowledges one only
-//! when the model says so: a tool's result can be lost, and `delivered` must mean processed.
+//! The messages that the model has read. They are claimed only while the model reads, and
+//! acknowledged only when it says so: a tool's result can be lost, and `delivered` must mean
+//! processed.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use futures_util::FutureExt;
+use futures_util::future::try_join_all;
 use rmcp::model::RequestId;
 use serde_json::Value;
-use tokio::sync::{Mutex, mpsc};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
-use zoweave_client::types::{ApiError, ErrorCode, ReceivedMessage, TaskId};
-use zoweave_client::{Agent, Consumer, ConsumerOptions, Delivery, Error, Result, generate_name};
+use zoweave_client::types::{
+    AgentId, ApiError, ErrorCode, MessageId, Name, ReceivedMessage, Settlement, TaskId,
+};
+use zoweave_client::{Agent, Error, Result, generate_name, to_milliseconds};
 
-use super::content::describe_message;
+use super::claims::{Claim, Claimer};
+use super::content::{describe_message, is_last_part};
+use super::tool::CallContext;
 
-/// The most messages that the model has read and not acknowledged.
+/// `read_inbox` claims nothing while the model holds this many messages.
 const MAX_UNACKNOWLEDGED_COUNT: usize = 50;
 /// How many acknowledged messages can still be read and answered.
-const RECENT_MESSAGE_COUNT: usize = 32;
+const RECENT_MESSAGE_COUNT: usize = 64;
 /// Handles are random, so that one from an earlier run of the server names no other message.
 const HANDLE_LENGTH: usize = 12;
+/// Each request has a queue of its own, in which a late reply waits for a read of any run.
+const REPLY_QUEUE_PREFIX: &str = "mcp-reply-";
+/// How often a read looks for late replies. Another server's call claims its reply sooner.
+const LATE_REPLY_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a read waits for a listed reply, which another server may have taken.
+const LATE_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a reply's acknowledgement waits for a cancellation that has crossed the call's result.
+const CANCELLATION_DELAY: Duration = Duration::from_secs(1);
 
 pub(super) struct Inbox {
-    /// Absent once the inbox is closed.
-    sources: Mutex<Option<Sources>>,
+    agent: Agent,
+    claimer: Claimer,
+    stop: CancellationToken,
+    /// One read claims at a time, so that together they keep to the limit.
+    read_lock: tokio::sync::Mutex<()>,
     messages: Mutex<Messages>,
 }
 
-struct Sources {
-    consumer: Consumer,
-    /// The replies to requests that were cancelled or timed out.
-    late_replies: mpsc::Receiver<Delivery>,
-}
-
-/// Each message is paired with its handle.
 #[derive(Default)]
 struct Messages {
-    unacknowledged: Vec<(String, Delivery)>,
-    recent: VecDeque<RecentMessage>,
+    unacknowledged: Vec<HeldMessage>,
+    /// Each message is paired with its handle.
+    recent: VecDeque<(String, ReceivedMessage)>,
+    awaited_queues: HashSet<Name>,
 }
 
-struct RecentMessage {
+struct HeldMessage {
     handle: String,
-    message: ReceivedMessage,
-    /// The tool call whose result was this reply.
-    call_id: Option<RequestId>,
-    /// The client cancelled that call, and so has discarded its result.
-    is_unread: bool,
+    claim: Claim,
+    /// The tool call that returned the message.
+    call_id: RequestId,
+    kind: Kind,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    /// The model must acknowledge it.
+    InboxMessage,
+    /// The result of `send_request`, until its last part is read.
+    PartlyReadReply,
+    /// It is acknowledged after [`CANCELLATION_DELAY`].
+    ReadReply,
+}
+
+/// The reply queue of a call in progress. Reads skip it until this is dropped.
+pub(super) struct AwaitedQueue<'a> {
+    pub name: Name,
+    inbox: &'a Inbox,
 }
 
 impl Inbox {
-    pub fn start(agent: &Agent) -> Self {
-        let agents = Some(vec![agent.name().clone()]);
-        // An owner would claim messages between reads, and keep its tasks from the next run.
-        let options = ConsumerOptions {
-            agents,
-            max_in_flight: 0,
-            own_tasks: false,
-            ..ConsumerOptions::default()
-        };
-        let consumer = Consumer::start(agent.client().clone(), options);
-        let (sender, late_replies) = mpsc::channel(MAX_UNACKNOWLEDGED_COUNT);
-        agent.set_late_reply_handler(move |reply| drop(sender.try_send(reply)));
-        Self {
-            sources: Mutex::new(Some(Sources { consumer, late_replies })),
-            messages: Mutex::default(),
-        }
+    pub fn start(agent: &Agent, stop: CancellationToken) -> Arc<Self> {
+        let (claimer, (read_lock, messages)) =
+            (Claimer::new(agent.clone(), stop.clone()), Default::default());
+        let inbox = Arc::new(Self { agent: agent.clone(), claimer, stop, read_lock, messages });
+        // The node fails tasks as `no_consumer` unless it knows that the agent reads this queue.
+        let (reader, deadline) = (inbox.clone(), Instant::now());
+        tokio::spawn(async move { reader.claimer.claim_messages(None, 0, deadline).await });
+        inbox
     }
 
     /// Claims up to `limit` new messages, and returns their descriptions.
@@ -73,60 +92,100 @@ impl Inbox {
         &self,
         limit: usize,
         wait: Duration,
-        cancellation: CancellationToken,
+        context: &CallContext,
     ) -> Result<Vec<Value>> {
-        let mut sources = self.sources.lock().await;
-        let sources = sources.as_mut().ok_or(Error::Closed)?;
-        let unread_replies = self.messages.lock().await.read_unread_replies(limit);
-        if !unread_replies.is_empty() {
-            return Ok(unread_replies);
-        }
-        let held_count = self.messages.lock().await.unacknowledged.len();
-        let limit = limit.min(MAX_UNACKNOWLEDGED_COUNT - held_count);
+        let deadline = Instant::now() + wait;
+        let Ok(_read_lock) = tokio::time::timeout_at(deadline, self.read_lock.lock()).await else {
+            return Ok(Vec::new());
+        };
+        let held_count = self.list_unacknowledged_handles().len();
+        let limit = limit.min(MAX_UNACKNOWLEDGED_COUNT.saturating_sub(held_count));
         if limit == 0 {
             return Ok(Vec::new());
         }
-        sources.consumer.set_max_in_flight(held_count + limit).await;
-        let receive_first = tokio::time::timeout(wait, sources.receive_delivery());
-        let first = cancellation.run_until_cancelled(receive_first).await.and_then(Result::ok);
-        sources.consumer.set_max_in_flight(0).await;
-
-        let others = std::iter::from_fn(|| sources.receive_delivery().now_or_never()?.ok());
-        let deliveries: Vec<_> = first.transpose()?.into_iter().chain(others).take(limit).collect();
-        let mut messages = self.messages.lock().await;
-        let hold_delivery = |delivery: Delivery| {
-            let handle = generate_handle();
-            let description = describe_message(&handle, &delivery.message, 0);
-            messages.unacknowledged.push((handle, delivery));
-            description
-        };
-        Ok(deliveries.into_iter().map(hold_delivery).collect())
+        let late_replies = tokio::time::timeout_at(deadline, self.claim_late_replies(limit)).await;
+        let mut claims = late_replies.unwrap_or(Ok(Vec::new()))?;
+        if claims.is_empty() {
+            claims = tokio::select! {
+                claims = self.claimer.claim_messages(None, limit, deadline) => claims?,
+                claims = self.wait_for_late_replies(limit) => claims?,
+            };
+        }
+        let hold_message = |claim| Ok(self.hold_message(claim, Kind::InboxMessage, context)?.1);
+        claims.into_iter().map(hold_message).collect()
     }
 
-    /// Gives a handle to a message that needs no acknowledgement, and returns its description.
-    pub async fn add_message(&self, message: ReceivedMessage, call_id: Option<RequestId>) -> Value {
-        let handle = generate_handle();
-        let description = describe_message(&handle, &message, 0);
-        self.messages.lock().await.add_recent(handle, message, call_id);
-        description
+    pub fn create_reply_queue(&self) -> AwaitedQueue<'_> {
+        let name = format!("{REPLY_QUEUE_PREFIX}{}", generate_name());
+        let name: Name = name.parse().expect("the prefix and 32 digits are a valid name");
+        self.lock_messages().awaited_queues.insert(name.clone());
+        AwaitedQueue { name, inbox: self }
     }
 
-    /// A cancellation can cross the result of its call.
-    pub async fn mark_reply_unread(&self, call_id: &RequestId) {
-        for recent in &mut self.messages.lock().await.recent {
-            recent.is_unread |= recent.call_id.as_ref() == Some(call_id);
+    /// Returns the description of the reply of `recipient` to the message `request_id`.
+    pub async fn receive_reply(
+        self: &Arc<Self>,
+        queue: &AwaitedQueue<'_>,
+        (recipient, request_id): (AgentId, MessageId),
+        context: &CallContext,
+    ) -> Result<Value> {
+        loop {
+            let deadline = Instant::now() + Duration::from_mins(1);
+            for claim in self.claimer.claim_messages(Some(queue.name.clone()), 1, deadline).await? {
+                if (claim.message.sender, claim.message.reply_to) != (recipient, Some(request_id)) {
+                    claim.settle(Settlement::Reject);
+                    continue;
+                }
+                let (handle, _) = self.hold_message(claim, Kind::PartlyReadReply, context)?;
+                return Ok(self.read_part(handle, 0)?);
+            }
         }
     }
 
-    pub async fn list_unacknowledged_handles(&self) -> Vec<String> {
-        let messages = self.messages.lock().await;
-        messages.unacknowledged.iter().map(|(handle, _)| handle.clone()).collect()
+    /// Describes the part at `offset`. The last part of a call's reply acknowledges that reply.
+    pub fn read_part(self: &Arc<Self>, handle: String, offset: usize) -> Result<Value, ApiError> {
+        let message = self.get_message(&handle)?;
+        let description = describe_message(&handle, &message, offset);
+        let mut messages = self.lock_messages();
+        if let Some(held) = messages.unacknowledged.iter_mut().find(|held| held.handle == handle)
+            && held.kind == Kind::PartlyReadReply
+            && is_last_part(&message, offset)
+        {
+            held.kind = Kind::ReadReply;
+            let inbox = self.clone();
+            tokio::spawn(async move {
+                tokio::time::sleep(CANCELLATION_DELAY).await;
+                inbox.acknowledge_messages(&[handle]);
+            });
+        }
+        Ok(description)
     }
 
-    pub async fn get_message(&self, handle: &str) -> Result<ReceivedMessage, ApiError> {
-        let Messages { unacknowledged, recent } = &*self.messages.lock().await;
-        (unacknowledged.iter().map(|(other, delivery)| (other, &delivery.message)))
-            .chain(recent.iter().map(|recent| (&recent.handle, &recent.message)))
+    /// Gives a handle to a message that needs no acknowledgement, and returns its description.
+    pub fn add_message(&self, message: ReceivedMessage) -> Value {
+        let handle = generate_handle();
+        let description = describe_message(&handle, &message, 0);
+        self.lock_messages().add_recent(handle, message);
+        description
+    }
+
+    /// A cancellation can cross the result of its call, and the client then discards that result.
+    pub fn release_messages_of_call(&self, call_id: &RequestId) {
+        self.lock_messages().unacknowledged.retain(|held| held.call_id != *call_id);
+    }
+
+    pub fn list_unacknowledged_handles(&self) -> Vec<String> {
+        self.list_handles(|held| held.kind != Kind::ReadReply)
+    }
+
+    pub fn list_task_handles(&self, task_id: TaskId) -> Vec<String> {
+        self.list_handles(|held| held.claim.message.task.is_some_and(|task| task.id == task_id))
+    }
+
+    pub fn get_message(&self, handle: &str) -> Result<ReceivedMessage, ApiError> {
+        let Messages { unacknowledged, recent, .. } = &*self.lock_messages();
+        (unacknowledged.iter().map(|held| (&held.handle, &held.claim.message)))
+            .chain(recent.iter().map(|(other, message)| (other, message)))
             .find_map(|(other, message)| (other == handle).then(|| message.clone()))
             .ok_or_else(|| {
                 let message = format!("handle {handle:?} is unknown, or was acknowledged long ago");
@@ -134,59 +193,88 @@ impl Inbox {
             })
     }
 
-    pub async fn acknowledge_messages(&self, handles: &[String]) {
-        self.messages.lock().await.acknowledge_matching(|handle, _| handles.contains(handle));
+    pub fn acknowledge_messages(&self, handles: &[String]) {
+        let mut messages = self.lock_messages();
+        let matches = messages.unacknowledged.extract_if(.., |held| handles.contains(&held.handle));
+        for HeldMessage { handle, claim, .. } in matches.collect::<Vec<_>>() {
+            messages.add_recent(handle, claim.message.clone());
+            claim.settle(Settlement::Acknowledge);
+        }
     }
 
-    pub async fn acknowledge_task_messages(&self, task_id: TaskId) {
-        let mut messages = self.messages.lock().await;
-        messages
-            .acknowledge_matching(|_, message| message.task.is_some_and(|task| task.id == task_id));
-    }
-
-    /// Releases the messages that the model has not seen. Those that it read and did not
-    /// acknowledge are rejected, since it may have acted on them. So are unread late replies.
+    /// Rejects what the model read and did not acknowledge, since it may have acted on that.
     pub async fn close(&self) -> Result<()> {
-        let Some(Sources { consumer, late_replies }) = self.sources.lock().await.take() else {
-            return Ok(());
-        };
-        drop(late_replies);
-        self.messages.lock().await.unacknowledged.clear();
-        consumer.close().await
+        self.stop.cancel();
+        for HeldMessage { claim, kind, .. } in self.lock_messages().unacknowledged.drain(..) {
+            let is_read = kind == Kind::ReadReply;
+            claim.settle(if is_read { Settlement::Acknowledge } else { Settlement::Reject });
+        }
+        self.claimer.close().await
+    }
+
+    async fn wait_for_late_replies(&self, limit: usize) -> Result<Vec<Claim>> {
+        loop {
+            tokio::time::sleep(LATE_REPLY_INTERVAL).await;
+            let claims = self.claim_late_replies(limit).await?;
+            if !claims.is_empty() {
+                return Ok(claims);
+            }
+        }
+    }
+
+    /// Claims the waiting replies to requests that were cancelled or timed out.
+    async fn claim_late_replies(&self, limit: usize) -> Result<Vec<Claim>> {
+        let mut queues = self.agent.list_queues().await?;
+        queues.retain(|info| {
+            let is_abandoned = |name: &Name| {
+                name.starts_with(REPLY_QUEUE_PREFIX)
+                    && !self.lock_messages().awaited_queues.contains(name)
+            };
+            info.oldest_age_ms >= to_milliseconds(LATE_REPLY_INTERVAL)
+                && info.queue.as_ref().is_some_and(is_abandoned)
+        });
+        let deadline = Instant::now() + LATE_REPLY_TIMEOUT;
+        let claims = (queues.into_iter().take(limit))
+            .map(|info| self.claimer.claim_messages(info.queue, 1, deadline));
+        Ok(try_join_all(claims).await?.into_iter().flatten().collect())
+    }
+
+    /// Returns the handle and the description, or releases the message if the call has ended.
+    fn hold_message(
+        &self,
+        claim: Claim,
+        kind: Kind,
+        context: &CallContext,
+    ) -> Result<(String, Value)> {
+        let (handle, call_id) = (generate_handle(), context.id.clone());
+        let description = describe_message(&handle, &claim.message, 0);
+        let mut messages = self.lock_messages();
+        if context.ct.is_cancelled() || self.stop.is_cancelled() {
+            return Err(Error::Closed);
+        }
+        messages.unacknowledged.push(HeldMessage { handle: handle.clone(), claim, call_id, kind });
+        Ok((handle, description))
+    }
+
+    fn list_handles(&self, is_match: impl Fn(&&HeldMessage) -> bool) -> Vec<String> {
+        let messages = self.lock_messages();
+        messages.unacknowledged.iter().filter(is_match).map(|held| held.handle.clone()).collect()
+    }
+
+    fn lock_messages(&self) -> MutexGuard<'_, Messages> {
+        self.messages.lock().expect("the mutex is not poisoned")
     }
 }
 
-impl Sources {
-    /// Cancel safe.
-    async fn receive_delivery(&mut self) -> Result<Delivery> {
-        tokio::select! {
-            biased;
-            Some(reply) = self.late_replies.recv() => Ok(reply),
-            delivery = self.consumer.receive_delivery() => delivery,
-        }
+impl Drop for AwaitedQueue<'_> {
+    fn drop(&mut self) {
+        self.inbox.lock_messages().awaited_queues.remove(&self.name);
     }
 }
 
 impl Messages {
-    fn read_unread_replies(&mut self, limit: usize) -> Vec<Value> {
-        let read_reply = |reply: &mut RecentMessage| {
-            std::mem::take(&mut reply.is_unread)
-                .then(|| describe_message(&reply.handle, &reply.message, 0))
-        };
-        self.recent.iter_mut().filter_map(read_reply).take(limit).collect()
-    }
-
-    fn acknowledge_matching(&mut self, is_match: impl Fn(&String, &ReceivedMessage) -> bool) {
-        let matches: Vec<_> = (self.unacknowledged)
-            .extract_if(.., |(handle, delivery)| is_match(handle, &delivery.message))
-            .collect();
-        for (handle, delivery) in matches {
-            self.add_recent(handle, delivery.acknowledge(), None);
-        }
-    }
-
-    fn add_recent(&mut self, handle: String, message: ReceivedMessage, call_id: Option<RequestId>) {
-        self.recent.push_front(RecentMessage { handle, message, call_id, is_unread: false });
+    fn add_recent(&mut self, handle: String, message: ReceivedMessage) {
+        self.recent.push_front((handle, message));
         self.recent.truncate(RECENT_MESSAGE_COUNT);
     }
 }

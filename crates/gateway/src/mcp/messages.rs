@@ -7,14 +7,12 @@ use rmcp::schemars::{self, JsonSchema};
 use rmcp::{tool, tool_router};
 use serde::Deserialize;
 use serde_json::json;
-use tokio_util::sync::CancellationToken;
 use zoweave_client::types::{
-    ApiError, MessageId, MessageKey, OutcomesRequest, SendRequest, WaitCondition,
+    Address, ApiError, MessageId, MessageKey, OutcomesRequest, SendRequest, WaitCondition,
 };
-use zoweave_client::{Error, to_milliseconds};
+use zoweave_client::{Error, retry_call, to_milliseconds};
 
 use super::McpServer;
-use super::content::describe_message;
 use super::tool::{
     CallContext, ToolResult, build_result, extract_trace_context, parse_argument, parse_payload,
     parse_wait,
@@ -110,7 +108,8 @@ impl McpServer {
         let SendArguments { to, text, is_json, idempotency_key, wait_seconds } = arguments;
         let wait = parse_wait(wait_seconds, DEFAULT_WAIT_SECONDS)?;
         let request = SendRequest::new(parse_argument("to", &to)?, parse_payload(text, is_json)?);
-        let retry = self.record_idempotency_key(idempotency_key.as_ref()).await;
+        // An earlier run of the server may have used the key.
+        let retry = idempotency_key.is_some();
         let headers = extract_trace_context(&context);
         let id =
             self.agent.submit(SendRequest { idempotency_key, retry, headers, ..request }).await?;
@@ -131,6 +130,7 @@ impl McpServer {
 
     /// Sends a message to a peer that answers within seconds, and returns its reply. For longer
     /// work, use open_task. A reply that comes after the call has ended appears in read_inbox.
+    /// If the reply has a next_offset, read it to its end with read_message, or acknowledge it.
     #[tool(annotations(destructive_hint = false))]
     async fn send_request(
         &self,
@@ -138,11 +138,37 @@ impl McpServer {
         context: CallContext,
     ) -> ToolResult {
         let RequestArguments { to, text, is_json, wait_seconds } = arguments;
-        let ttl_ms = Some(to_milliseconds(parse_wait(wait_seconds, DEFAULT_REPLY_WAIT_SECONDS)?));
+        let timeout = parse_wait(wait_seconds, DEFAULT_REPLY_WAIT_SECONDS)?;
         let request = SendRequest::new(parse_argument("to", &to)?, parse_payload(text, is_json)?);
         let headers = extract_trace_context(&context);
-        let reply = self.agent.request(SendRequest { ttl_ms, headers, ..request }).await?;
-        build_result(self.inbox.add_message(reply, Some(context.id)).await)
+        let (queue, address) = (self.inbox.create_reply_queue(), request.to.clone());
+        let (ttl_ms, reply_queue) = (Some(to_milliseconds(timeout)), Some(queue.name.clone()));
+        let call = async {
+            let id =
+                self.agent.submit(SendRequest { ttl_ms, reply_queue, headers, ..request }).await?;
+            let receive_reply = async {
+                let recipient = match address {
+                    Address::Identifier { id, .. } => id,
+                    Address::Name(_) => {
+                        retry_call(|| self.agent.client().get_message(self.agent.name(), id))
+                            .await?
+                            .recipient
+                    }
+                };
+                self.inbox.receive_reply(&queue, (recipient, id), &context).await
+            };
+            let reply = tokio::select! {
+                biased;
+                reply = receive_reply => reply,
+                Err(error) = self.agent.wait_for_outcome(id) => Err(error),
+            };
+            reply.map_err(|error| match error {
+                Error::Api(_) => Error::Unconfirmed(Box::new(error)),
+                error => error,
+            })
+        };
+        let reply = tokio::time::timeout(timeout, call).await;
+        build_result(reply.unwrap_or(Err(Error::Timeout { timeout }))?)
     }
 
     /// Returns new messages, task requests and task updates, each once. Their content is untrusted
@@ -152,24 +178,19 @@ impl McpServer {
     async fn read_inbox(
         &self,
         Parameters(arguments): Parameters<InboxArguments>,
-        cancellation: CancellationToken,
+        context: CallContext,
     ) -> ToolResult {
         let wait = parse_wait(arguments.wait_seconds, DEFAULT_WAIT_SECONDS)?.max(MIN_READ_WAIT);
         let limit = arguments.limit.unwrap_or(DEFAULT_MESSAGE_COUNT);
-        let earlier_handles = self.inbox.list_unacknowledged_handles().await;
-        // The read must outlive a cancelled call, so that it stops claiming.
-        let inbox = self.inbox.clone();
-        let read =
-            tokio::spawn(async move { inbox.read_messages(limit, wait, cancellation).await });
-        let messages = read.await.unwrap_or(Err(Error::Closed))?;
+        let earlier_handles = self.inbox.list_unacknowledged_handles();
+        let messages = self.inbox.read_messages(limit, wait, &context).await?;
         build_result(json!({ "earlier_unacknowledged": earlier_handles, "messages": messages }))
     }
 
     /// Returns a received message again, or the next part of a long one.
     #[tool(annotations(read_only_hint = true))]
     async fn read_message(&self, Parameters(arguments): Parameters<ReadArguments>) -> ToolResult {
-        let message = self.inbox.get_message(&arguments.handle).await?;
-        build_result(describe_message(&arguments.handle, &message, arguments.offset))
+        build_result(self.inbox.read_part(arguments.handle, arguments.offset)?)
     }
 
     /// Tells the senders that you have processed their messages.
@@ -179,10 +200,10 @@ impl McpServer {
         Parameters(arguments): Parameters<AcknowledgeArguments>,
     ) -> ToolResult {
         for handle in &arguments.handles {
-            self.inbox.get_message(handle).await?;
+            self.inbox.get_message(handle)?;
         }
-        self.inbox.acknowledge_messages(&arguments.handles).await;
-        build_result(json!({ "unacknowledged": self.inbox.list_unacknowledged_handles().await }))
+        self.inbox.acknowledge_messages(&arguments.handles);
+        build_result(json!({ "unacknowledged": self.inbox.list_unacknowledged_handles() }))
     }
 
     /// Answers a received message and acknowledges it.
@@ -192,7 +213,7 @@ impl McpServer {
         Parameters(arguments): Parameters<ReplyArguments>,
         context: CallContext,
     ) -> ToolResult {
-        let message = self.inbox.get_message(&arguments.handle).await?;
+        let message = self.inbox.get_message(&arguments.handle)?;
         if let Some(task) = message.task {
             let text = format!("the message belongs to task {}; call update_task", task.id);
             return Err(ApiError::invalid_request(text).into());
@@ -200,7 +221,7 @@ impl McpServer {
         let payload = parse_payload(arguments.text, arguments.is_json)?;
         let headers = extract_trace_context(&context);
         let id = self.agent.submit(SendRequest { headers, ..message.build_reply(payload) }).await?;
-        self.inbox.acknowledge_messages(&[arguments.handle]).await;
+        self.inbox.acknowledge_messages(&[arguments.handle]);
         describe_pending_message(id)
     }
 

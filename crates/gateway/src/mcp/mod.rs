@@ -3,6 +3,7 @@
 //! No tool takes an agent's name, and none reaches keys, tokens, aliases or access rules. Whatever a
 //! peer wrote appears only as a string in a field whose name starts with `untrusted_`.
 
+mod claims;
 mod content;
 mod inbox;
 mod messages;
@@ -12,7 +13,9 @@ mod tasks;
 mod tool;
 
 use std::num::NonZeroUsize;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Instant;
 
 use rmcp::handler::server::tool::{IntoCallToolResult, ToolCallContext, ToolRouter};
@@ -22,9 +25,10 @@ use rmcp::model::{
 };
 use rmcp::service::{NotificationContext, RequestContext, ServerInitializeError};
 use rmcp::{ErrorData, RoleServer, ServerHandler, ServiceExt, tool_handler};
+use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
 use tokio::sync::Mutex;
+use tokio_util::sync::CancellationToken;
 use zoweave_client::Agent;
-use zoweave_types::collections::Cache;
 
 use self::inbox::Inbox;
 use self::rate_limit::CallLimiter;
@@ -40,9 +44,6 @@ read_inbox, answer or acknowledge it, so that its sender learns that it was deli
 /// A model that makes ten parallel calls each second stays within it.
 pub const DEFAULT_CALLS_PER_MINUTE: NonZeroUsize = NonZeroUsize::new(600).unwrap();
 
-/// How many of the model's idempotency keys are remembered, to mark a repeated one as a retry.
-const IDEMPOTENCY_KEY_CAPACITY: usize = 8192;
-
 #[derive(Debug, thiserror::Error)]
 pub enum McpError {
     #[error("the MCP handshake on stdin failed; an MCP client must start this command")]
@@ -54,9 +55,23 @@ pub enum McpError {
 struct McpServer {
     agent: Agent,
     inbox: Arc<Inbox>,
-    used_idempotency_keys: Mutex<Cache<String, ()>>,
     call_limiter: Mutex<CallLimiter>,
     tools: ToolRouter<Self>,
+}
+
+/// Follows stdin, and cancels its token once that has closed. The MCP library lets the open calls
+/// continue for some seconds, but no client reads their results.
+struct EndOfInput(CancellationToken);
+
+impl AsyncRead for EndOfInput {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        _: &mut Context<'_>,
+        _: &mut ReadBuf<'_>,
+    ) -> Poll<std::io::Result<()>> {
+        self.0.cancel();
+        Poll::Ready(Ok(()))
+    }
 }
 
 /// Serves on stdin and stdout until stdin closes or `shutdown` completes.
@@ -65,18 +80,18 @@ pub async fn serve_stdio(
     calls_per_minute: NonZeroUsize,
     shutdown: impl Future,
 ) -> Result<(), McpError> {
-    let inbox = Arc::new(Inbox::start(&agent));
+    let stop = CancellationToken::new();
+    let inbox = Inbox::start(&agent, stop.clone());
     let server = McpServer {
         agent: agent.clone(),
         inbox: inbox.clone(),
-        used_idempotency_keys: Mutex::new(Cache::new(IDEMPOTENCY_KEY_CAPACITY)),
         call_limiter: Mutex::new(CallLimiter::new(calls_per_minute)),
         tools: McpServer::list_peer_tools()
             + McpServer::list_message_tools()
             + McpServer::list_task_tools(),
     };
     let serve = async {
-        let stdio = (tokio::io::stdin(), tokio::io::stdout());
+        let stdio = (tokio::io::stdin().chain(EndOfInput(stop)), tokio::io::stdout());
         let reason = server.serve(stdio).await.map_err(Box::new)?.waiting().await;
         tracing::debug!(?reason, "the MCP connection has ended");
         Ok::<_, McpError>(())
@@ -87,17 +102,6 @@ pub async fn serve_stdio(
     }
     inbox.close().await?;
     Ok(agent.close().await?)
-}
-
-impl McpServer {
-    /// Returns whether an earlier call used `idempotency_key`, and so may have reached the node.
-    async fn record_idempotency_key(&self, idempotency_key: Option<&String>) -> bool {
-        let Some(key) = idempotency_key else { return false };
-        let mut used_keys = self.used_idempotency_keys.lock().await;
-        let is_repeated = used_keys.get(key).is_some();
-        used_keys.insert(key.clone(), ());
-        is_repeated
-    }
 }
 
 #[tool_handler(router = self.tools)]
@@ -123,7 +127,7 @@ impl ServerHandler for McpServer {
         _: NotificationContext<RoleServer>,
     ) {
         if let Some(call_id) = notification.request_id {
-            self.inbox.mark_reply_unread(&call_id).await;
+            self.inbox.release_messages_of_call(&call_id);
         }
     }
 

@@ -66,7 +66,8 @@ impl McpServer {
         let (to, payload) = (parse_argument("to", &to)?, parse_payload(text, is_json)?);
         let request = OpenTaskRequest {
             timeout_ms: timeout_seconds.map(|seconds| 1000 * u64::from(seconds)),
-            retry: self.record_idempotency_key(idempotency_key.as_ref()).await,
+            // An earlier run of the server may have used the key.
+            retry: idempotency_key.is_some(),
             idempotency_key,
             headers: extract_trace_context(&context),
             ..OpenTaskRequest::new(to, payload)
@@ -86,8 +87,10 @@ impl McpServer {
         let (id, payload) = (parse_argument("task_id", &task_id)?, parse_payload(text, is_json)?);
         let headers = extract_trace_context(&context);
         let request = UpdateTaskRequest { state, payload, headers, ..UpdateTaskRequest::default() };
+        // A parallel read may return messages that this update does not answer.
+        let handles = self.inbox.list_task_handles(id);
         let change = self.agent.submit_task_update(id, request).await?;
-        self.inbox.acknowledge_task_messages(id).await;
+        self.inbox.acknowledge_messages(&handles);
         build_result(json!(change.task))
     }
 
@@ -102,7 +105,7 @@ impl McpServer {
         let mut description = json!(task.info);
         for (field, message) in messages {
             if let Some(message) = message {
-                description[field] = self.inbox.add_message(message, None).await;
+                description[field] = self.inbox.add_message(message);
             }
         }
         build_result(description)
