@@ -2,3 +2,6 @@
 
 pub mod a2a;
 pub mod mcp;
+
+/// How long a stopping gateway waits for an unreachable node.
+const CLOSE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(30);

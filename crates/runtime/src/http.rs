@@ -31,17 +31,31 @@ pub fn spawn_server(
     router: Router,
     budget: DescriptorBudget,
 ) -> io::Result<JoinSet<()>> {
+    let router = TowerToHyperService::new(router);
+    spawn_handler(listener, budget, move |request| {
+        let response = hyper::service::Service::call(&router, request);
+        async { response.await.unwrap_or_else(|error| match error {}) }
+    })
+}
+
+/// As [`spawn_server`]. `handler` is called as soon as a request's head is read.
+pub fn spawn_handler<F: Future<Output = axum::response::Response> + Send + 'static>(
+    listener: TcpListener,
+    budget: DescriptorBudget,
+    handler: impl Fn(hyper::Request<hyper::body::Incoming>) -> F + Clone + Send + 'static,
+) -> io::Result<JoinSet<()>> {
     let mut listener = tokio::net::TcpListener::from_std(listener)?;
     let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS.min(budget.http_connection_count)));
     let mut task = JoinSet::new();
     task.spawn(async move {
         while let Ok(permit) = permits.clone().acquire_owned().await {
             let (socket, _) = Listener::accept(&mut listener).await;
-            let (router, permit) = (TowerToHyperService::new(router.clone()), Arc::new(permit));
+            let (handler, permit) = (handler.clone(), Arc::new(permit));
             let service = hyper::service::service_fn(
                 move |mut request: hyper::Request<hyper::body::Incoming>| {
                     request.extensions_mut().insert(permit.clone());
-                    hyper::service::Service::call(&router, request)
+                    let response = handler(request);
+                    async { Ok::<_, std::convert::Infallible>(response.await) }
                 },
             );
             tokio::spawn(async move {

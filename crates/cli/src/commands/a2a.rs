@@ -92,21 +92,23 @@ impl ConnectArguments {
             humantime::format_duration(MAX_MESSAGE_TTL)
         );
         let agent = gateway.set_up_process().await?;
-        resolve_identifier(agent.client(), &peer).await?;
+        let peer_id = resolve_identifier(agent.client(), &peer).await?;
         let listener =
             TcpListener::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
         listener.set_nonblocking(true)?;
         let url = http::format_local_url(listener.local_addr()?);
         let is_loopback = listen.ip().is_loopback();
         let connector =
-            Connector { agent: agent.clone(), peer, timeout: *timeout, is_loopback, public_url };
-        let server =
-            http::spawn_server(listener, connector.into_router(), DescriptorBudget::for_node())?;
+            Connector { agent, peer, peer_id, timeout: *timeout, is_loopback, public_url }.start();
+        let handler = connector.clone();
+        let server = http::spawn_handler(listener, DescriptorBudget::for_node(), move |request| {
+            handler.handle_request(request)
+        })?;
         let stop_signal = process::listen_for_stop_signal()?;
         output.print(&json!({ "url": url }), &url)?;
         stop_signal.await;
         drop(server);
-        Ok(agent.close().await?)
+        Ok(connector.close().await?)
     }
 }
 

@@ -4,24 +4,29 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
 use axum::extract::{DefaultBodyLimit, FromRequestParts, State};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
+use axum::{Extension, Router};
 use hyper::header::{HOST, ORIGIN};
 use hyper::http::request::Parts;
 use hyper::http::uri::Authority;
+use hyper::service::Service;
 use hyper::{HeaderMap, StatusCode, Uri};
-use tokio::sync::Mutex;
-use zoweave_client::types::{Address, OpenTaskRequest};
-use zoweave_client::{Agent, Task, to_milliseconds};
+use hyper_util::service::TowerToHyperService;
+use tokio::sync::{Mutex, watch};
+use tokio_util::sync::CancellationToken;
+use zoweave_client::types::{Address, AgentId, OpenTaskRequest};
+use zoweave_client::{Agent, Error, Task, to_milliseconds};
 use zoweave_types::json::parse_untrusted_json;
 use zoweave_types::limits::MAX_PAYLOAD_BYTES;
 
 use super::card::{CARD_PATHS, Card, rewrite_card};
 use super::exchange::start_exchange;
+use super::failure::DEADLINE_EXCEEDED;
 use super::registry::TaskRegistry;
 use super::wire::{Frame, Headers, Queue, Request, Response, encode_payload};
+use crate::CLOSE_TIMEOUT;
 
 /// After this time the last known card is served, so that a client can go on to queue its calls.
 const CARD_REFRESH_WAIT: Duration = Duration::from_secs(2);
@@ -31,6 +36,7 @@ const CARD_REFRESH_TIMEOUT: Duration = Duration::from_mins(10);
 pub struct Connector {
     pub agent: Agent,
     pub peer: Address,
+    pub peer_id: AgentId,
     /// The longest call, including its wait in the peer's mailbox.
     pub timeout: Duration,
     /// Whether the server listens on loopback. It then refuses host names other than `localhost`.
@@ -58,56 +64,105 @@ impl std::str::FromStr for PublicUrl {
 pub(super) struct ConnectorState {
     pub connector: Connector,
     pub tasks: TaskRegistry,
+    /// Each call in progress holds a receiver.
+    pub is_stopping: watch::Sender<bool>,
     /// The card that the agent last served to a request without credentials.
     public_card: Mutex<Option<Response>>,
+}
+
+#[derive(Clone)]
+pub struct RunningConnector {
+    state: Arc<ConnectorState>,
+    router: Router,
 }
 
 /// The scheme and authority under which the client reached this server.
 struct LocalOrigin(String);
 
 impl Connector {
-    /// Returns the routes to serve, and starts to fetch the peer's card.
-    pub fn into_router(self) -> Router {
-        let (tasks, public_card) = Default::default();
-        let state = Arc::new(ConnectorState { connector: self, tasks, public_card });
+    /// Starts to fetch the peer's card.
+    pub fn start(self) -> RunningConnector {
+        let (tasks, is_stopping, public_card) = Default::default();
+        let state = Arc::new(ConnectorState { connector: self, tasks, is_stopping, public_card });
         tokio::spawn(state.clone().fetch_card(HeaderMap::new(), CARD_REFRESH_TIMEOUT));
-        (CARD_PATHS.into_iter())
+        let router = (CARD_PATHS.into_iter())
             .fold(Router::new(), |router, path| router.route(path, get(serve_card)))
             .fallback(post(serve_call))
             .layer(DefaultBodyLimit::max(MAX_PAYLOAD_BYTES))
-            .with_state(state)
+            .with_state(state.clone());
+        RunningConnector { state, router }
+    }
+
+    /// Makes a call whose response is no stream. `timeout` includes the wait for the own node.
+    pub(super) async fn call_agent(
+        &self,
+        queue: Queue,
+        request: Request,
+        timeout: Duration,
+    ) -> zoweave_client::Result<Response> {
+        let call =
+            async { self.open_carrier(queue, &request, timeout).await?.wait_for_result().await };
+        let result = tokio::time::timeout(timeout, call).await;
+        Ok(match result.unwrap_or(Err(Error::Failed(DEADLINE_EXCEEDED)))?.payload.parse_json() {
+            Ok(Frame::Response(response)) => response,
+            _ => Response::from_text(StatusCode::BAD_GATEWAY, "the peer is no A2A gateway"),
+        })
     }
 
     pub(super) async fn open_carrier(
         &self,
         queue: Queue,
-        request: Request,
+        request: &Request,
         timeout: Duration,
     ) -> zoweave_client::Result<Task> {
         let request = OpenTaskRequest {
             timeout_ms: Some(to_milliseconds(timeout)),
             queue: Some(queue.to_name()),
-            ..OpenTaskRequest::new(self.peer.clone(), encode_payload(&request))
+            ..OpenTaskRequest::new(self.peer.clone(), encode_payload(request))
         };
         self.agent.open_task(request).await
+    }
+}
+
+impl RunningConnector {
+    /// Handles `request` in a task of its own. If the client closes its connection after a complete
+    /// request, hyper drops the returned future, possibly before the first poll.
+    pub fn handle_request(
+        &self,
+        mut request: hyper::Request<hyper::body::Incoming>,
+    ) -> impl Future<Output = axum::response::Response> + use<> {
+        let disconnection = CancellationToken::new();
+        request.extensions_mut().insert(disconnection.clone());
+        let handler = tokio::spawn(TowerToHyperService::new(self.router.clone()).call(request));
+        let disconnection_guard = disconnection.drop_guard();
+        async move {
+            let _disconnection_guard = disconnection_guard;
+            handler.await.map_err(|_| StatusCode::BAD_GATEWAY).into_response()
+        }
+    }
+
+    /// Tells the exposer that all clients have disconnected, and closes the agent.
+    pub async fn close(self) -> zoweave_client::Result<()> {
+        self.state.is_stopping.send_replace(true);
+        self.state.is_stopping.closed().await;
+        let result = tokio::time::timeout(CLOSE_TIMEOUT, self.state.connector.agent.close()).await;
+        result.unwrap_or(Err(Error::Timeout { timeout: CLOSE_TIMEOUT }))
     }
 }
 
 impl ConnectorState {
     async fn fetch_card(self: Arc<Self>, headers: HeaderMap, timeout: Duration) -> Response {
         let path = CARD_PATHS[0].to_owned();
-        let request = Request { path, query: None, headers: Headers::from(&headers), body: None };
-        let is_anonymous = request.headers.list_credentials().is_empty();
-        let result = async {
-            self.connector
-                .open_carrier(Queue::Calls, request, timeout)
-                .await?
-                .wait_for_result()
-                .await
+        let request = Request {
+            path,
+            query: None,
+            headers: Headers::from(&headers),
+            body: None,
+            marker: None,
         };
-        let response = match result.await.map(|message| message.payload.parse_json()) {
-            Ok(Ok(Frame::Response(response))) => response,
-            Ok(_) => Response::from_text(StatusCode::BAD_GATEWAY, "the peer is no A2A gateway"),
+        let is_anonymous = request.headers.list_credentials().is_empty();
+        let response = match self.connector.call_agent(Queue::Calls, request, timeout).await {
+            Ok(response) => response,
             Err(error) => {
                 let text = format!("cannot fetch the card of {}: {error}", self.connector.peer);
                 Response::from_text(StatusCode::BAD_GATEWAY, text)
@@ -187,12 +242,14 @@ async fn serve_card(
 async fn serve_call(
     State(state): State<Arc<ConnectorState>>,
     LocalOrigin(origin): LocalOrigin,
+    Extension(disconnection): Extension<CancellationToken>,
     uri: Uri,
     headers: HeaderMap,
     body: String,
 ) -> axum::response::Response {
     let (path, query) = (uri.path().to_owned(), uri.query().map(str::to_owned));
-    let head = Request { path, query, headers: Headers::from(&headers), body: None };
-    let response = start_exchange(state, origin, head, body).await;
-    response.unwrap_or_else(|_| StatusCode::BAD_GATEWAY.into_response())
+    let head = Request { path, query, headers: Headers::from(&headers), body: None, marker: None };
+    let response = start_exchange(state, origin, head, body);
+    let response = disconnection.run_until_cancelled(response).await.and_then(Result::ok);
+    response.unwrap_or_else(|| StatusCode::BAD_GATEWAY.into_response())
 }

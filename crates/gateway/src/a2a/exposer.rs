@@ -4,29 +4,37 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use a2a::A2AError;
-use futures_util::future::try_join;
+use futures_util::future::try_join_all;
 use futures_util::stream::FuturesOrdered;
 use futures_util::{Stream, StreamExt, TryStreamExt};
 use hyper::StatusCode;
 use hyper::body::Incoming;
 use hyper::header::CONTENT_TYPE;
 use sse_stream::{Sse, SseStream};
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use zoweave_client::types::{
     Address, AgentId, Failure, FailureReason, Payload, ReceivedMessage, TaskState,
+    UpdateTaskRequest,
 };
 use zoweave_client::{Agent, ConsumerOptions, HandlerError, Task};
 use zoweave_types::limits::MAX_PAYLOAD_BYTES;
 
 use super::failure::{OUTCOME_UNKNOWN, extract_task_failure};
+use super::marker::{convert_for_peer, find_restore};
 use super::rpc::{Call, Operation, TaskSnapshot};
 use super::upstream::{ABANDONED_REQUEST_TIMEOUT, Upstream, UpstreamError, read_response};
 use super::wire::{Frame, Queue, Request, Response, encode_payload};
+use crate::CLOSE_TIMEOUT;
 
 /// How long a stopping exposer waits for the calls in progress.
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 /// The events of one stream that may await the node's commit. They form batches meanwhile.
 const MAX_UNCOMMITTED_EVENT_COUNT: usize = 64;
+/// While calls wait for a slot, each stream's connector is probed at this interval.
+const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+/// A stream loses its slot if its connector does not acknowledge a probe within this time.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub enum AllowedPeers {
     All,
@@ -54,13 +62,17 @@ struct Forwarder {
     task: Option<TaskSnapshot>,
     /// Cancelled once the connector's client has disconnected.
     disconnection: CancellationToken,
+    slot_demand: SlotDemand,
 }
+
+/// Notifies the open streams, each of which holds a receiver, that calls wait for a slot.
+type SlotDemand = watch::Sender<()>;
 
 impl Exposer {
     /// Serves until `shutdown` completes, or until the node refuses to be polled.
     pub async fn run_until(self, shutdown: impl Future) -> zoweave_client::Result<()> {
-        let (exposer, stop, abort) =
-            (Arc::new(self), CancellationToken::new(), CancellationToken::new());
+        let (stop, abort) = (self.upstream.stop.clone(), CancellationToken::new());
+        let (exposer, slot_demand) = (Arc::new(self), SlotDemand::default());
         let serve_queue = |queue: Queue| {
             let options = ConsumerOptions {
                 queue: Some(queue.to_name()),
@@ -68,9 +80,16 @@ impl Exposer {
                 ..ConsumerOptions::default()
             };
             let builder = exposer.agent.build_server().with_options(options);
-            let (exposer, abort) = (exposer.clone(), abort.clone());
+            let (exposer, abort, slot_demand) =
+                (exposer.clone(), abort.clone(), slot_demand.clone());
             let handler = move |message, carrier| {
-                exposer.clone().handle_carrier(message, carrier, abort.clone())
+                exposer.clone().handle_carrier(
+                    queue,
+                    message,
+                    carrier,
+                    abort.clone(),
+                    slot_demand.clone(),
+                )
             };
             builder.on_task(handler).start().run_until(stop.cancelled())
         };
@@ -79,29 +98,59 @@ impl Exposer {
             stop.cancel();
             tokio::time::sleep(STOP_TIMEOUT).await;
             abort.cancel();
-            std::future::pending().await
+            tokio::time::sleep(CLOSE_TIMEOUT).await;
+            Err(zoweave_client::Error::Timeout { timeout: CLOSE_TIMEOUT })
         };
+        let servers = [Queue::Calls, Queue::Cancellations, Queue::Markers].map(serve_queue);
         tokio::select! {
-            result = try_join(serve_queue(Queue::Calls), serve_queue(Queue::Cancellations)) => result.map(drop),
+            result = try_join_all(servers) => result.map(drop),
+            result = exposer.monitor_backlog(&slot_demand) => result,
             result = stop_servers => result,
         }
     }
 
+    /// A connector that was killed cannot report that its clients have disconnected.
+    async fn monitor_backlog(&self, slot_demand: &SlotDemand) -> zoweave_client::Result<()> {
+        loop {
+            tokio::time::sleep(PROBE_INTERVAL).await;
+            if !slot_demand.is_closed()
+                && self.agent.list_queues().await?.iter().any(|queue| {
+                    queue.queue == Some(Queue::Calls.to_name())
+                        && queue.waiting_count + queue.claimed_count > self.concurrency as u64
+                })
+            {
+                slot_demand.send_replace(());
+            }
+        }
+    }
+
+    fn is_allowed(&self, peer: AgentId) -> bool {
+        !matches!(&self.allowed_peers, AllowedPeers::Only(peers) if !peers.contains(&peer))
+    }
+
     async fn handle_carrier(
         self: Arc<Self>,
+        queue: Queue,
         message: ReceivedMessage,
         carrier: Task,
         abort: CancellationToken,
+        slot_demand: SlotDemand,
     ) -> Result<Payload, HandlerError> {
         let sender = message.sender_address();
-        if let AllowedPeers::Only(peers) = &self.allowed_peers
-            && !peers.contains(&message.sender)
-        {
+        if !self.is_allowed(message.sender) {
             let text = format!("the agent's gateway does not allow calls from {sender}");
             let response = Response::from_text(StatusCode::FORBIDDEN, text);
             return Ok(encode_payload(&Frame::Response(response)));
         }
-        let mut head: Request = message.payload.parse_json()?;
+        if matches!(queue, Queue::Markers) {
+            carrier.detach();
+            return Ok(Payload::default());
+        }
+        // The parser's error would quote the payload in the log.
+        let mut head: Request = message
+            .payload
+            .parse_json()
+            .map_err(|_| "the payload is not an A2A gateway's request")?;
         let (body, call) = (head.body.take(), Call::default());
         let disconnection = CancellationToken::new();
         let mut forwarder = Forwarder {
@@ -112,6 +161,7 @@ impl Exposer {
             call,
             task: None,
             disconnection: disconnection.clone(),
+            slot_demand,
         };
         let detect_disconnection = async {
             let _ = carrier.receive_update().await;
@@ -124,10 +174,14 @@ impl Exposer {
             () = abort.cancelled() => Err("the gateway is stopping".into()),
         };
         let (state, payload) = match result.and_then(|frame| Ok(encode_frame(&frame)?)) {
-            Ok(payload) if forwarder.task.is_some_and(|task| !task.is_terminal) => {
+            Ok(payload) if forwarder.task.is_some_and(|task| !task.is_terminal()) => {
                 (TaskState::Working, payload)
             }
             Ok(payload) => return Ok(payload),
+            Err(error) if matches!(error.downcast_ref(), Some(UpstreamError::Stopped)) => {
+                carrier.release_request();
+                return Ok(Payload::default());
+            }
             Err(error) => {
                 tracing::warn!(task_id = %carrier.id(), %error, "the call failed");
                 let failure = match error.downcast_ref() {
@@ -153,6 +207,13 @@ impl Forwarder {
         {
             return Ok(Frame::Response(Response::from_json(self.call.format_error(&error))));
         }
+        if let Some(marker) = self.head.marker {
+            let Exposer { agent, upstream, .. } = &*self.exposer;
+            let restore = upstream.stop.run_until_cancelled(find_restore(agent, marker)).await;
+            if let Some(restore) = restore.ok_or(UpstreamError::Stopped)?? {
+                return Ok(Frame::MarkerFailure(convert_for_peer(restore)));
+            }
+        }
         let request = Request { body, ..self.head.clone() };
         let response = match self
             .exposer
@@ -161,10 +222,16 @@ impl Forwarder {
             .await
         {
             Ok(response) if is_event_stream(&response) => {
-                return self.forward_events(response).await;
+                let probes = self.probe_connector();
+                return tokio::select! {
+                    result = self.forward_events(response) => result,
+                    result = probes => match result {},
+                };
             }
             Ok(response) => read_response(response).await?,
-            Err(error @ UpstreamError::Connection(_)) => return Err(error.into()),
+            Err(error @ (UpstreamError::Connection(_) | UpstreamError::Stopped)) => {
+                return Err(error.into());
+            }
             Err(error @ UpstreamError::UnknownPath(_)) => {
                 Response::from_text(StatusCode::NOT_FOUND, error.to_string())
             }
@@ -190,17 +257,42 @@ impl Forwarder {
         let start = encode_frame(&Frame::StreamStart(response.headers().into()))?;
         let mut commits = FuturesOrdered::from_iter([self.carrier.send_update(None, start)]);
         let mut events = SseStream::new(response.into_body());
+        let mut index = 0;
         while let Some(event) = self.receive_event(&mut events).await {
             let Sse { event, id, data: Some(data), .. } = event? else { continue };
             self.observe_response(&data);
-            let payload = encode_frame(&Frame::Event { event, id, data })?;
+            let payload = encode_frame(&Frame::Event { index, event, id, data })?;
+            index += 1;
             commits.push_back(self.carrier.send_update(None, payload));
             if commits.len() >= MAX_UNCOMMITTED_EVENT_COUNT {
                 commits.try_next().await?;
             }
         }
         commits.try_collect::<()>().await?;
-        Ok(Frame::StreamEnd)
+        Ok(Frame::StreamEnd { event_count: (!self.disconnection.is_cancelled()).then_some(index) })
+    }
+
+    /// Treats a probe that is not acknowledged in time as a disconnection.
+    fn probe_connector(&self) -> impl Future<Output = std::convert::Infallible> + use<> {
+        let (agent, carrier_id) = (self.exposer.agent.clone(), self.carrier.id());
+        let (mut slot_demand, disconnection) =
+            (self.slot_demand.subscribe(), self.disconnection.clone());
+        async move {
+            while slot_demand.changed().await.is_ok() {
+                let probe = async {
+                    let request = UpdateTaskRequest {
+                        payload: encode_payload(&Frame::Probe),
+                        ..Default::default()
+                    };
+                    let change = agent.submit_task_update(carrier_id, request).await?;
+                    agent.wait_for_outcome(change.message.id).await
+                };
+                if !matches!(tokio::time::timeout(PROBE_TIMEOUT, probe).await, Ok(Ok(()))) {
+                    disconnection.cancel();
+                }
+            }
+            std::future::pending().await
+        }
     }
 
     /// Ends the stream after a disconnection, once it has had the time to name a message's task.
@@ -217,7 +309,7 @@ impl Forwarder {
         if self.call.operation.sends_message()
             && let Some(task) = TaskSnapshot::from_response(response)
         {
-            if self.task.is_none() && !task.is_terminal {
+            if self.task.is_none() && !task.is_terminal() {
                 self.cancel_task_on_failure(&task.id);
             }
             self.task = Some(task);

@@ -6,19 +6,40 @@ use a2a::{A2AError, TypedDetail, error_code};
 use serde_json::{Value, json};
 use zoweave_client::types::{Digest, Failure, FailureReason};
 
-use super::rpc::{Call, Operation, TaskSnapshot, Version};
+use super::rpc::{Call, Operation, Phase, TaskSnapshot, Version};
 
 pub(super) const OUTCOME_UNKNOWN: Failure =
     Failure { reason: FailureReason::OutcomeUnknown, may_have_been_processed: true };
 
-/// An A2A task that the gateway reports as failed, whatever its agent says afterwards.
+pub(super) const DEADLINE_EXCEEDED: Failure =
+    Failure { reason: FailureReason::DeadlineExceeded, ..OUTCOME_UNKNOWN };
+
+/// An A2A task that the gateway reports as failed.
 #[derive(Clone)]
 pub(super) struct FailedTask {
     pub id: String,
     pub context_id: Option<String>,
     pub failure: Failure,
-    /// Of the call that failed.
-    pub credentials: Digest,
+    /// Of the call that failed. Absent if an earlier process made that call.
+    pub credentials: Option<Digest>,
+    pub certainty: Certainty,
+}
+
+/// Until a failure is final, the agent's next state of the task confirms or refutes it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Certainty {
+    /// A message failed, and the agent has never shown the task to its credentials.
+    Unauthenticated,
+    /// The task was running with no call in progress, so it may have finished before the failure.
+    Possible,
+    /// The failure is reported even while the agent is offline.
+    Presumed,
+    /// The failure is reported whatever the agent says afterwards.
+    Final,
+}
+
+pub(super) fn is_restore(reason: FailureReason) -> bool {
+    matches!(reason, FailureReason::Restored | FailureReason::PeerRestored)
 }
 
 /// Returns the failure of a carrier that also fails an A2A task with no call in progress.
@@ -44,8 +65,17 @@ fn describe_failure(failure: Failure) -> String {
 }
 
 impl FailedTask {
-    pub fn new(task: TaskSnapshot, failure: Failure, credentials: Digest) -> Self {
-        Self { id: task.id, context_id: task.context_id, failure, credentials }
+    /// The failure of a task with no call in progress.
+    pub fn from_idle_task(task: TaskSnapshot, failure: Failure, credentials: Digest) -> Self {
+        let TaskSnapshot { id, context_id, phase } = task;
+        let certainty =
+            if phase == Phase::Interrupted { Certainty::Presumed } else { Certainty::Possible };
+        Self { id, context_id, failure, credentials: Some(credentials), certainty }
+    }
+
+    /// A caller that the agent may refuse cannot fail the task for others.
+    pub fn applies_to(&self, credentials: Digest) -> bool {
+        self.certainty != Certainty::Unauthenticated || self.credentials == Some(credentials)
     }
 
     /// Returns the task as the response to `call`, or as the first event of its stream.

@@ -15,13 +15,15 @@ mod card;
 mod connector;
 mod exchange;
 mod exposer;
+mod failed_tasks;
 mod failure;
+mod marker;
 mod registry;
 mod rpc;
 mod upstream;
 mod webhook;
 mod wire;
 
-pub use connector::{Connector, PublicUrl};
+pub use connector::{Connector, PublicUrl, RunningConnector};
 pub use exposer::{AllowedPeers, Exposer};
 pub use upstream::{InvalidUrl, Upstream};

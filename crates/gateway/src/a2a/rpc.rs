@@ -1,6 +1,9 @@
 //! The few fields of JSON-RPC requests and responses that the gateway reads, in A2A 1.0 and 0.3.
 
+use std::collections::BTreeMap;
+
 use a2a::{A2AError, error_code, methods};
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use zoweave_types::json::parse_untrusted_json;
 
@@ -47,7 +50,42 @@ pub(super) struct Call {
 pub(super) struct TaskSnapshot {
     pub id: String,
     pub context_id: Option<String>,
-    pub is_terminal: bool,
+    pub phase: Phase,
+}
+
+/// The classes of A2A task states that the gateway distinguishes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Phase {
+    Running,
+    /// The task waits for a message.
+    Interrupted,
+    /// By a client, or by the gateway after a failure.
+    Canceled,
+    /// Any other terminal state.
+    Finished,
+}
+
+/// One level of a JSON object. Its values stay text, so a response is read whatever the depth,
+/// numbers and escapes of its other members. Any other JSON value is an empty object.
+#[derive(Default)]
+struct RawObject<'a>(BTreeMap<String, &'a RawValue>);
+
+impl<'a> RawObject<'a> {
+    fn parse(json: &'a str) -> Self {
+        Self(serde_json::from_str(json).unwrap_or_default())
+    }
+
+    fn get_object(&self, name: &str) -> Option<Self> {
+        Some(Self::parse(self.0.get(name)?.get()))
+    }
+
+    fn get_string(&self, name: &str) -> Option<String> {
+        serde_json::from_str(self.0.get(name)?.get()).ok()
+    }
+
+    fn get_id(&self, name: &str) -> Option<String> {
+        read_id(&self.get_string(name)?.into())
+    }
 }
 
 impl Operation {
@@ -90,7 +128,9 @@ impl Call {
             Operation::from_method(method)
         };
         let message = &params["message"];
-        let task_id = if operation.sends_message() { &message["taskId"] } else { &params["id"] };
+        // ProtoJSON accepts a field's original name too.
+        let message_task_id = message.get("taskId").unwrap_or(&message["task_id"]);
+        let task_id = if operation.sends_message() { message_task_id } else { &params["id"] };
         Ok(Self {
             id: request["id"].clone(),
             operation,
@@ -135,26 +175,41 @@ impl Call {
 impl TaskSnapshot {
     /// Returns `None` unless the JSON-RPC `response` holds a task or a status update.
     pub fn from_response(response: &str) -> Option<Self> {
-        let response: Value = parse_untrusted_json(response).ok()?;
-        let result = response.get("result")?;
+        let result = RawObject::parse(response).get_object("result")?;
         // Version 1.0 wraps the results of messages and streams in a field that names their type.
-        Self::from_object(result.get("task").or(result.get("statusUpdate")).unwrap_or(result))
+        let wrapped_task = result.get_object("task").or_else(|| result.get_object("statusUpdate"));
+        Self::from_object(&wrapped_task.unwrap_or(result))
     }
 
-    /// Returns the tasks in the JSON-RPC `response` to `ListTasks`.
-    pub fn from_list_response(response: &str) -> Vec<Self> {
-        let response: Value = parse_untrusted_json(response).unwrap_or_default();
-        let tasks = response["result"]["tasks"].as_array().into_iter().flatten();
-        tasks.filter_map(Self::from_object).collect()
+    /// Returns the tasks in the JSON-RPC `response` to `ListTasks`, each with its byte range.
+    pub fn from_list_response(response: &str) -> Vec<(Self, std::ops::Range<usize>)> {
+        let result = RawObject::parse(response).get_object("result").unwrap_or_default();
+        let items: Option<Vec<&RawValue>> =
+            result.0.get("tasks").and_then(|tasks| serde_json::from_str(tasks.get()).ok());
+        let read_item = |item: &RawValue| {
+            let start = item.get().as_ptr().addr() - response.as_ptr().addr();
+            let task = Self::from_object(&RawObject::parse(item.get()))?;
+            Some((task, start..start + item.get().len()))
+        };
+        items.into_iter().flatten().filter_map(read_item).collect()
     }
 
-    fn from_object(task: &Value) -> Option<Self> {
-        let state = task["status"]["state"].as_str()?;
-        let state = state.trim_start_matches("TASK_STATE_").to_ascii_lowercase();
+    pub fn is_terminal(&self) -> bool {
+        matches!(self.phase, Phase::Canceled | Phase::Finished)
+    }
+
+    fn from_object(task: &RawObject) -> Option<Self> {
+        let state = task.get_object("status")?.get_string("state")?;
+        let state = state.trim_start_matches("TASK_STATE_").to_ascii_lowercase().replace('_', "-");
         Some(Self {
-            id: read_id(task.get("taskId").or(task.get("id"))?)?,
-            context_id: read_id(&task["contextId"]),
-            is_terminal: matches!(state.as_str(), "completed" | "failed" | "canceled" | "rejected"),
+            id: task.get_id("taskId").or_else(|| task.get_id("id"))?,
+            context_id: task.get_id("contextId"),
+            phase: match state.as_str() {
+                "input-required" | "auth-required" => Phase::Interrupted,
+                "canceled" => Phase::Canceled,
+                "completed" | "failed" | "rejected" => Phase::Finished,
+                _ => Phase::Running,
+            },
         })
     }
 }
@@ -166,6 +221,16 @@ fn read_id(value: &Value) -> Option<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn task_state_is_read_whatever_the_other_members_are() {
+        for metadata in [r#""\ud83d""#, "1e999", &("[".repeat(200) + &"]".repeat(200))] {
+            let task =
+                format!(r#"{{"id":"t","status":{{"state":"working"}},"metadata":{metadata}}}"#);
+            let snapshot = TaskSnapshot::from_response(&format!(r#"{{"result":{task}}}"#));
+            assert_eq!(snapshot.map(|task| task.phase), Some(Phase::Running), "{metadata}");
+        }
+    }
 
     #[test]
     fn task_state_is_read_in_both_versions() {
@@ -182,7 +247,7 @@ mod tests {
             (json!([]), None),
         ] {
             let snapshot = TaskSnapshot::from_response(&Call::default().format_result(result));
-            assert_eq!(snapshot.map(|task| task.is_terminal), expected);
+            assert_eq!(snapshot.map(|task| task.is_terminal()), expected);
         }
     }
 }

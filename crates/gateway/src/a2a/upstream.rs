@@ -12,6 +12,7 @@ use hyper_util::rt::{TokioExecutor, TokioTimer};
 use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
 use zoweave_client::types::Address;
+use zoweave_types::json::parse_untrusted_json;
 use zoweave_types::limits::MAX_PAYLOAD_BYTES;
 
 use super::card::{CARD_PATHS, list_interface_paths};
@@ -21,6 +22,8 @@ use super::wire::{Headers, Request, Response, SENDER_HEADER};
 /// request that meets a closing connection has an unknown outcome, and cannot be repeated.
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
+/// A request for the card is repeated after this time.
+const CARD_TIMEOUT: Duration = Duration::from_secs(10);
 /// A server may discard a request whose connection closes before it has read the request.
 pub(super) const ABANDONED_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -31,6 +34,8 @@ pub struct Upstream {
     origin: String,
     card_path: String,
     interface_paths: Mutex<Vec<String>>,
+    /// Ends the wait of the requests that were not yet written.
+    pub(super) stop: CancellationToken,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -49,6 +54,8 @@ pub(super) enum UpstreamError {
     TooLarge,
     #[error("the client has disconnected")]
     Abandoned,
+    #[error("the gateway stopped before it wrote the request")]
+    Stopped,
     /// The agent may have acted on the request.
     #[error("the connection to the agent failed: {0}")]
     Connection(Box<dyn std::error::Error + Send + Sync>),
@@ -73,6 +80,7 @@ impl Upstream {
             origin: format!("http://{authority}"),
             card_path: format!("{base_path}{}", CARD_PATHS[0]),
             interface_paths: Mutex::default(),
+            stop: CancellationToken::new(),
         })
     }
 
@@ -108,29 +116,44 @@ impl Upstream {
 
     async fn find_interface_path(&self, path: String) -> Result<String, UpstreamError> {
         let is_match = |other: &String| other.trim_end_matches('/') == path.trim_end_matches('/');
-        let mut paths = self.interface_paths.lock().await;
+        let mut paths = self.interface_paths.lock().await.clone();
         if !paths.iter().any(is_match) {
-            *paths = self.fetch_interface_paths().await?;
+            let fetch = self.stop.run_until_cancelled(self.fetch_interface_paths());
+            paths = fetch.await.ok_or(UpstreamError::Stopped)??;
         }
         paths.iter().find(|other| is_match(other)).cloned().ok_or(UpstreamError::UnknownPath(path))
     }
 
+    /// Holds no lock meanwhile, so calls on known paths do not wait for it.
     async fn fetch_interface_paths(&self) -> Result<Vec<String>, UpstreamError> {
-        let path = self.card_path.clone();
-        let request = Request { path, query: None, headers: Headers::default(), body: None };
-        let response =
-            read_response(self.send_request(request, None, &CancellationToken::new()).await?)
-                .await?;
-        match serde_json::from_str(&response.body) {
-            Ok(card) if response.status == StatusCode::OK => Ok(list_interface_paths(&card)),
-            _ => Err(UpstreamError::InvalidCard(response.status)),
-        }
+        let (path, headers) = (self.card_path.clone(), Headers::default());
+        let request = Request { path, query: None, headers, body: None, marker: None };
+        let response = loop {
+            let fetch = async {
+                let disconnection = CancellationToken::new();
+                read_response(self.send_request(request.clone(), None, &disconnection).await?).await
+            };
+            match tokio::time::timeout(CARD_TIMEOUT, fetch).await {
+                Ok(Err(UpstreamError::Connection(error))) => {
+                    tracing::warn!(%error, "repeating the request for the card");
+                    tokio::time::sleep(IDLE_CONNECTION_TIMEOUT).await;
+                }
+                Ok(result) => break result?,
+                Err(_) => tracing::warn!(timeout = ?CARD_TIMEOUT, "the agent has served no card"),
+            }
+        };
+        let paths = match parse_untrusted_json(&response.body) {
+            Ok(card) if response.status == StatusCode::OK => list_interface_paths(&card),
+            _ => return Err(UpstreamError::InvalidCard(response.status)),
+        };
+        self.interface_paths.lock().await.clone_from(&paths);
+        Ok(paths)
     }
 
     /// Repeats only the attempts that could not connect, and so wrote nothing.
     async fn send_request(
         &self,
-        Request { path, query, headers, body }: Request,
+        Request { path, query, headers, body, .. }: Request,
         sender: Option<&Address>,
         disconnection: &CancellationToken,
     ) -> Result<hyper::Response<Incoming>, UpstreamError> {
@@ -155,6 +178,9 @@ impl Upstream {
             };
             match result {
                 Err(error) if error.is_connect() => {
+                    if self.stop.is_cancelled() {
+                        return Err(UpstreamError::Stopped);
+                    }
                     if std::mem::take(&mut is_first_attempt) {
                         tracing::warn!(url = self.origin, "waiting until the A2A agent listens");
                     }

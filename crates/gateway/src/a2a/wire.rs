@@ -1,9 +1,9 @@
 //! What the two halves of the gateway put in a carrier's messages.
 
-use hyper::header::{CONTENT_TYPE, HeaderName};
+use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue};
 use hyper::{HeaderMap, StatusCode};
 use serde::{Deserialize, Serialize};
-use zoweave_client::types::{A2A_QUEUE, Digest, Failure, Name, Payload};
+use zoweave_client::types::{A2A_QUEUE, Digest, Failure, Name, Payload, TaskId};
 
 /// Tells the agent which verified peer sent a request.
 pub(super) const SENDER_HEADER: &str = "zoweave-sender";
@@ -31,7 +31,9 @@ const DROPPED_REQUEST_HEADER_PREFIXES: [&str; 5] =
     ["proxy-", "x-forwarded-", "x-http-method", "x-original-", "zoweave-"];
 
 /// Request headers that cannot identify a caller. An agent may accept any other as a credential.
-const ANONYMOUS_HEADERS: [&str; 12] = [
+const ANONYMOUS_HEADERS: [&str; 15] = [
+    "a2a-extensions",
+    "a2a-version",
     "accept",
     "accept-language",
     "baggage",
@@ -43,6 +45,7 @@ const ANONYMOUS_HEADERS: [&str; 12] = [
     "traceparent",
     "tracestate",
     "user-agent",
+    "x-a2a-extensions",
     "x-request-id",
 ];
 
@@ -50,6 +53,9 @@ const ANONYMOUS_HEADERS: [&str; 12] = [
 const RESPONSE_HEADERS: [&str; 6] =
     ["cache-control", "content-type", "etag", "last-modified", "retry-after", "www-authenticate"];
 const A2A_HEADER_PREFIXES: [&str; 2] = ["a2a-", "x-a2a-"];
+
+/// Ten times what hyper parses. A `HeaderMap` panics beyond 24,576 names.
+const MAX_HEADER_COUNT: usize = 1000;
 
 /// The message that opens a carrier. The only later message of the connector is empty, and means
 /// that its client has disconnected.
@@ -60,6 +66,8 @@ pub(super) struct Request {
     pub headers: Headers,
     /// A JSON-RPC request. Absent in a request for the card.
     pub body: Option<String>,
+    /// The marker of the call's task, if the connector does not know the task.
+    pub marker: Option<TaskId>,
 }
 
 /// A message of the exposer: one `Response`, or `StreamStart`, any `Event`s and `StreamEnd`.
@@ -69,11 +77,20 @@ pub(super) enum Frame {
     Response(Response),
     StreamStart(Headers),
     Event {
+        /// From 0. A node can discard an update without failing its task, such as at its expiry.
+        index: u64,
         event: Option<String>,
         id: Option<String>,
         data: String,
     },
-    StreamEnd,
+    StreamEnd {
+        /// Absent if the exposer closed the stream before its end.
+        event_count: Option<u64>,
+    },
+    /// Within a stream. Its acknowledgement shows that the connector still runs.
+    Probe,
+    /// The only frame if a restore has failed the request's `marker`. The agent was not called.
+    MarkerFailure(Failure),
     /// Replaces the remaining frames.
     Failure(Failure),
 }
@@ -85,8 +102,10 @@ pub(super) struct Response {
     pub body: String,
 }
 
-/// The side that receives headers filters them, since it cannot trust its peer to.
+/// The side that receives headers filters them, since it cannot trust its peer to. Each character of
+/// a value stands for one byte, as in ISO 8859-1.
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(try_from = "Vec<(String, String)>")]
 pub(super) struct Headers(Vec<(String, String)>);
 
 /// The exposer's queues. The agent's other queues stay free for other applications.
@@ -95,6 +114,8 @@ pub(super) enum Queue {
     Calls,
     /// A cancellation must not wait for the calls that it would end.
     Cancellations,
+    /// See [`super::marker`].
+    Markers,
 }
 
 impl Queue {
@@ -102,6 +123,7 @@ impl Queue {
         let name = match self {
             Self::Calls => A2A_QUEUE,
             Self::Cancellations => "a2a-cancel",
+            Self::Markers => "a2a-markers",
         };
         name.parse().expect("the literal is a valid name")
     }
@@ -144,9 +166,10 @@ impl axum::response::IntoResponse for Response {
 impl Headers {
     /// Returns the request headers that the agent may accept as credentials, sorted.
     pub fn list_credentials(&self) -> Vec<(String, String)> {
-        let Self(mut credentials) = Self::from(&self.to_header_map(|name| {
-            is_forwarded(name) && !is_listed(name, &ANONYMOUS_HEADERS, &A2A_HEADER_PREFIXES)
-        }));
+        let Self(mut credentials) =
+            Self::from(&self.to_header_map(|name| {
+                is_forwarded(name) && !is_listed(name, &ANONYMOUS_HEADERS, &[])
+            }));
         credentials.sort();
         credentials
     }
@@ -161,7 +184,7 @@ impl Headers {
 
     fn to_header_map(&self, is_kept: impl Fn(&HeaderName) -> bool) -> HeaderMap {
         (self.0.iter())
-            .filter_map(|(name, value)| Some((name.parse().ok()?, value.parse().ok()?)))
+            .filter_map(|(name, value)| Some((name.parse().ok()?, decode_header_value(value)?)))
             .filter(|(name, _)| is_kept(name))
             .collect()
     }
@@ -169,10 +192,27 @@ impl Headers {
 
 impl From<&HeaderMap> for Headers {
     fn from(headers: &HeaderMap) -> Self {
-        let pairs = (headers.iter())
-            .filter_map(|(name, value)| Some((name.to_string(), value.to_str().ok()?.to_owned())));
+        let pairs = headers.iter().map(|(name, value)| {
+            (name.to_string(), value.as_bytes().iter().copied().map(char::from).collect())
+        });
         Self(pairs.collect())
     }
+}
+
+impl TryFrom<Vec<(String, String)>> for Headers {
+    type Error = String;
+
+    fn try_from(pairs: Vec<(String, String)>) -> Result<Self, String> {
+        match pairs.len() {
+            0..=MAX_HEADER_COUNT => Ok(Self(pairs)),
+            count => Err(format!("header count is {count}, and the limit is {MAX_HEADER_COUNT}")),
+        }
+    }
+}
+
+fn decode_header_value(value: &str) -> Option<HeaderValue> {
+    let bytes: Vec<u8> = value.chars().map(u8::try_from).collect::<Result<_, _>>().ok()?;
+    HeaderValue::from_bytes(&bytes).ok()
 }
 
 fn is_forwarded(name: &HeaderName) -> bool {

@@ -15,11 +15,11 @@ use zoweave_client::types::{
 };
 use zoweave_client::{Agent, Client, Error, Result, generate_name, retry_call, to_milliseconds};
 
+use crate::CLOSE_TIMEOUT;
+
 const LEASE: Duration = Duration::from_secs(15);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
-/// How long [`Claimer::close`] waits for an unreachable node.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct Claimer {
     agent: Agent,
