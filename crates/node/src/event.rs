@@ -42,8 +42,6 @@ pub enum Event {
     /// Precedes an attach that replaces another process's.
     AttachmentReplaced {
         agent: AgentId,
-        /// Whether a restore may have lost sends without causing a recovery.
-        may_have_lost_sends: bool,
     },
     /// The session log needs all of the agent's claims.
     ClaimsRequired {

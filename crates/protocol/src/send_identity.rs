@@ -64,3 +64,18 @@ impl SendIdentity {
         self.sender_fence == other.sender_fence && self.accepted_at_run_time >= expiry
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn digest_covers_the_payload_format_and_the_task_state() {
+        let compute_digest = |state, payload| {
+            ContentDigest::compute(AgentId::MIN, None, Some((TaskId::MIN, state)), &payload)
+        };
+        let digest = compute_digest(None, Payload::from_text("1"));
+        assert_ne!(digest, compute_digest(None, Payload::from_json(&1).unwrap()));
+        assert_ne!(digest, compute_digest(Some(TaskState::Completed), Payload::from_text("1")));
+    }
+}

@@ -120,9 +120,7 @@ impl Identity {
                         self.sessions.attach(context, controller, attachment, logged_version);
                         let predecessor = self.sessions.take_predecessor(id, predecessor);
                         if predecessor != Predecessor::Same {
-                            let may_have_lost_sends = predecessor == Predecessor::Uncompared;
-                            context
-                                .emit(Event::AttachmentReplaced { agent: id, may_have_lost_sends });
+                            context.emit(Event::AttachmentReplaced { agent: id });
                         }
                         context.emit(Event::AgentAttached { agent: id });
                         has_progress = true;

@@ -231,12 +231,7 @@ impl Pipeline {
             Event::LinkUp { is_hub_restarted, .. } => {
                 services.receipts.handle_link_up(is_hub_restarted)
             }
-            Event::AttachmentReplaced { agent, may_have_lost_sends } => {
-                self.outbox.record_possible_clone(agent);
-                if may_have_lost_sends {
-                    self.outbox.record_possible_loss(services, agent);
-                }
-            }
+            Event::AttachmentReplaced { agent } => self.outbox.record_possible_clone(agent),
             Event::AgentAttached { agent } => {
                 services.receipts.resume_agent(agent);
                 self.transmitter.discard_unconfirmed(agent);

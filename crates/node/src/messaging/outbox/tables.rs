@@ -33,6 +33,7 @@ pub(super) const EXPIRY_CUTOFFS: Table<(), Vec<ExpiryCutoff>> =
 pub(super) const QUEUE_TAG_SECRET: Table<(), [u8; 32]> =
     Table::new(table_ids::OUTBOX_QUEUE_TAG_SECRET);
 /// The run time until which an agent's retry may repeat a send that an undetected restore erased.
+/// Only version 0.2 wrote these rows.
 pub(super) const UNDETECTED_LOSSES: Table<AgentId, Timestamp> =
     Table::new(table_ids::OUTBOX_UNDETECTED_LOSSES);
 /// The latest reading of a hub's wall clock, and the run time at which it arrived.

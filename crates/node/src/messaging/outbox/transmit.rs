@@ -48,12 +48,6 @@ impl Outbox {
         services.store_mut().put(&RECOVERIES, &agent, &run_time);
     }
 
-    /// A restore may have erased some of the agent's sends without causing a recovery.
-    pub fn record_possible_loss(&mut self, services: &mut Services, agent: AgentId) {
-        let deadline = services.context.io.clock.run_time() + MAX_MESSAGE_TTL;
-        services.store_mut().put(&UNDETECTED_LOSSES, &agent, &deadline);
-    }
-
     /// Another process may have a copy of the agent's pending messages.
     pub fn record_possible_clone(&mut self, agent: AgentId) {
         self.first_private_positions.insert(agent, self.next_position);
@@ -71,7 +65,8 @@ impl Outbox {
         let run_time = services.context.io.clock.run_time();
         // The lost call chose its own lifetime, which may exceed `message_ttl`.
         let is_recent = |recovered_at| run_time.abs_diff(recovered_at) < MAX_MESSAGE_TTL;
-        // A task's message leaves only after a confirmation, so its loss causes a recovery.
+        // A message leaves only after a confirmation, so its loss causes a recovery. In version 0.2
+        // that held only for a task's.
         services.identity.get_agent(agent).is_some_and(Agent::has_recovered_since_start)
             || services.store().get(&RECOVERIES, &agent).is_some_and(is_recent)
             || (!is_task && services.store().get(&UNDETECTED_LOSSES, &agent) > Some(run_time))
@@ -286,12 +281,15 @@ impl Outbox {
     ) -> EarlierCopies {
         // A recovery ends all tasks, so no restore has erased a call that updated an open task.
         let is_task_update = message.task.is_some_and(|part| part.is_update());
+        // Any transmission that this store lacks has caused a recovery, unless version 0.2 made it.
+        let has_all_transmissions = self.is_private(agent, message)
+            || (message.send.is_some() && message.sender_fence == services.get_fence(agent));
         if message.is_retry
             && !is_task_update
             && self.may_have_lost_sends(services, agent, message.task.is_some())
         {
             EarlierCopies::OfLostSend
-        } else if message.recipient_sequence_number.is_none() && self.is_private(agent, message) {
+        } else if message.recipient_sequence_number.is_none() && has_all_transmissions {
             EarlierCopies::None
         } else {
             EarlierCopies::OfStoredMessage

@@ -1,0 +1,39 @@
+# 2.11 After an earlier recovery, a crash or a retry fails new messages and tasks
+
+State: partly fixed
+
+## Found by
+
+The project's own fault tests.
+
+## Symptom
+
+A recipient had once recovered without an entry. A new message to it failed as `outcome_unknown` if its sender crashed
+before the first transmission, or used `retry` after a crash and a view change. A requester that had once recovered
+failed each new task with `retry`.
+
+## Cause
+
+A restore could lose transmissions without a recovery, so the sender assumed that any earlier process had transmitted.
+It also knew nothing of the tasks that a restore had erased.
+
+## Fix
+
+Since 4.7, each lost transmission causes a recovery, so only a recovery lowers the recipient's sequence number. A keyed
+task request is logged as a marker, and a `retry` fails only if the import has that marker or is incomplete. The worker
+also fails a repeated request.
+
+## Tests
+
+`tests/regressions/test_earlier_recovery.py`. In `crates/sim/tests/scripted/messaging/final_outcomes.rs`:
+`retry_after_a_recovery_fails_only_a_task_that_the_restore_erased`.
+
+## Cost
+
+One entry in the session log for each keyed task.
+
+## Remaining
+
+For 7 days after its own recovery, a sender's new message with `retry` still fails as `outcome_unknown` if its recipient
+has recovered with a missing or full entry. Excluding that would take an entry in the session log for every keyed
+message, which was not attempted.
