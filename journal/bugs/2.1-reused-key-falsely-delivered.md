@@ -24,6 +24,7 @@ on either of the sender's clocks, is new. Receipts and tokens name the send.
 
 In `crates/sim/tests/scripted/messaging/send_identity.rs`: `expired_key_is_new_whatever_the_recipients_clock_reads`,
 `expired_key_is_new_after_the_senders_clock_was_set_back`.
+The second also passes without the fix; it guards the comparison of run times.
 
 ## Cost
 
