@@ -1,6 +1,6 @@
 # 4.13 A rotation from a catch-up is never republished
 
-State: partly fixed
+State: fixed
 
 ## Found by
 
@@ -26,7 +26,3 @@ In `crates/sim/tests/scripted/identity/group_restores.rs`: `rotation_from_a_catc
 ## Cost
 
 A restored hub publishes the rotations between its backup and the retention once more.
-
-## Remaining
-
-A node's memory snapshot that resumes within 30 s is not detected.

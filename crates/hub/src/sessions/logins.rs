@@ -104,7 +104,7 @@ impl Sessions {
             (_, Some(entry)) if witness.contains_tip(context, agent, tip) => {
                 self.decide_stale_login(context, witness, pending, &entry)?
             }
-            // Only the home hub adds an agent to its group.
+            // An acting primary could not add this agent, which therefore waits for the home hub.
             (_, None) if pending.home != context.hub_id => return None,
             (_, entry) => {
                 // The catch-up will probably bring the events, from fewer peers than the nodes are.

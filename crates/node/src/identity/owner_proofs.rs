@@ -89,7 +89,7 @@ impl Identity {
         if state == OwnerProofState::MissingRotationBound
             && !self.keys[id].has_recovered_since_start()
         {
-            self.keys[id].require_recovery(context, RecoveryCause::Unconfirmed);
+            self.keys[id].require_recovery(context, RecoveryCause::Stale);
         }
         let previous_state = self.sessions.replace_owner_proof_state(id, state);
         (previous_state == Some(state)).then_some(LOGIN_RETRY_DELAY)

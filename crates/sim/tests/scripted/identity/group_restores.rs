@@ -292,8 +292,10 @@ fn rotation_from_a_catch_up_is_published_if_no_neighbor_has_its_bulletin() {
     let backups = take_backups(&mut simulation, &[1], true);
     rotate_and_stop(&mut simulation, &alice, 1);
     simulation.run_for(WAIT);
-    simulation.set_frame_filter(|_, _, frame| match frame {
+    simulation.set_frame_filter(|sender, _, frame| match frame {
         Frame::Broadcast(BroadcastFrame::Offer(_)) => FrameAction::Drop,
+        // Hub 1 is still recovering after its pull from hub 2.
+        Frame::Group(_) if !list_hubs(&[1, 2]).contains(&sender) => FrameAction::Drop,
         _ => FrameAction::Deliver,
     });
     restore_together(&mut simulation, &backups);
