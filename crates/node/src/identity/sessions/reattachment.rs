@@ -49,10 +49,9 @@ impl Sessions {
     /// Detaches the agents of a slot whose link has closed.
     pub fn detach_slot(&mut self, context: &mut Context, links: &Links, keys: &Keys, slot: SlotId) {
         for id in links.list_agents(slot) {
-            let session = &mut self.sessions[&id];
-            if !matches!(session.state, State::Deferred) {
-                session.interrupt_epoch();
+            if !matches!(self[id].state, State::Deferred) {
                 self.detach_and_defer(context, &keys[id]);
+                self.sessions[&id].interrupt_epoch();
             }
         }
     }
@@ -60,7 +59,8 @@ impl Sessions {
     /// A failed or deposed primary ends all its epochs at once, so the next login needs work or a grant.
     pub fn detach_and_defer(&mut self, context: &mut Context, controller: &Controller) {
         let id = controller.id();
-        let is_idle = self[id].attachment().is_some() && !controller.has_urgent_rotation();
+        let is_idle = (self[id].attachment().is_some() || self[id].is_changing_link)
+            && !controller.has_urgent_rotation();
         self.sessions[&id].obstacle = None;
         self.detach(context, id);
         if is_idle {

@@ -140,6 +140,8 @@ fn roll_back_signers_in_place(has_later_counters: bool) {
     }
     list_hubs(&[4, 5]).into_iter().for_each(|hub| simulation.isolate_host(hub));
     rotate_and_stop(&mut simulation, &alice, 1);
+    // A node that kept running would return later counters.
+    simulation.restart_host(Host::Node(1), StopKind::Kill);
     restore_together(&mut simulation, &backups);
     assert_only_owner_is_released(&mut simulation, &alice, &leaked);
 }
