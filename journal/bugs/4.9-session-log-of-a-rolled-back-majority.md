@@ -33,7 +33,8 @@ A cold start takes 1.5 s longer. A busy hub sends each node one more small frame
 ## Replaced tests
 
 Two scripted tests now drop the new frame, which had removed their trigger: `running_node_repairs_the_log_after_a_restore_of_every_hub` and
-`delayed_login_of_a_dead_process_causes_no_conflict`. Their assertions are unchanged.
+`delayed_login_of_a_dead_process_causes_no_conflict`. Their assertions are unchanged. For the same reason, the expected failure
+`rollback_of_all_signers_that_leaves_no_evidence_is_detected` now restarts the surviving node.
 
 ## Remaining
 
