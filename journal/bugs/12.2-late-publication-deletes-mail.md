@@ -25,8 +25,14 @@ from the time at which a node learns of the version would instead let former cos
 ## Tests
 
 `crates/sim/tests/scripted/messaging/offline_senders.rs`: `notice_that_a_late_publication_invalidates_is_renewed`.
+`tests/regressions/test_late_publication.py`.
 
 ## Cost
 
 A late plan waits for the home hub, or is planned again. `publish` does not know a shorter configured `notice_ttl`; with one, the
 group's mail waits for its home hub.
+
+## Failed attempts and wrong guesses
+
+`publish` first compared the plan's date with its own clock, which missed a maintainer's clock that is behind. It uses the hubs' median.
+It also required every member to report agents, although a round needs only some of them.

@@ -106,7 +106,7 @@ pub fn find_invalidated_notices(
         is_late
             && !reports.contains_key(&old.home)
             && next.get_group(old.home).is_some_and(|new| new.cosigners != old.cosigners)
-            && list_group_reports(old, reports).all(|report| report.has_agents)
+            && list_group_reports(old, reports).any(|report| report.has_agents)
     })?;
     Some(UnsafeStep::InvalidatesNotices { hub: current.format_hub_name(group.home) })
 }

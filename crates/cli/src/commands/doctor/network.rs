@@ -86,7 +86,7 @@ pub async fn fetch_round_report(hub: &HubEntry) -> Result<RoundReport> {
 
 /// Returns the least amount in milliseconds by which the clock of `hub` is ahead of this host's,
 /// so that network delay is never taken for an offset.
-async fn measure_clock_offset(hub: &HubEntry) -> Result<i64> {
+pub async fn measure_clock_offset(hub: &HubEntry) -> Result<i64> {
     let started_at = Timestamp::from(SystemTime::now());
     let mut link = ClientLink::connect(&hub.address, hub.id.public_key(), None).await?;
     let Frame::Hello(hello) = link.receive().await? else {

@@ -9,10 +9,12 @@ use tokio::time::Instant;
 use zoweave_protocol::federation::{
     FederationFile, Reports, UnsafeStep, find_invalidated_notices, list_unsafe_steps,
 };
-use zoweave_protocol::{Federation, HubEntry};
+use zoweave_protocol::{Federation, HubEntry, Timestamp};
 use zoweave_runtime::federation::{FederationClient, FederationClientError};
 
 use super::plan::Plan;
+use crate::commands::doctor::network::measure_clock_offset;
+use crate::commands::doctor::run_probe;
 
 const MAX_CONCURRENT_CONNECTION_COUNT: usize = 128;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -136,7 +138,10 @@ async fn wait_until_safe(
         let mut steps = list_unsafe_steps(current, &versions[versions.len() - 1], &reports);
         steps.retain(|step| matches!(step, UnsafeStep::HasAgents { .. }));
         steps.extend(list_unsafe_steps(current, next, &reports));
-        steps.extend(find_invalidated_notices(current, next, &reports, SystemTime::now().into()));
+        if reports.len() < current.hubs().len() {
+            let now = measure_hub_time(hubs, &reports).await;
+            steps.extend(find_invalidated_notices(current, next, &reports, now));
+        }
         match steps.into_iter().find(|step| !is_waived(step)) {
             None => return Ok(()),
             Some(UnsafeStep::NotSettled { hub, .. } | UnsafeStep::RemovesSource { hub, .. })
@@ -156,6 +161,18 @@ async fn wait_until_safe(
             Some(step) => return Err(step.into()),
         }
     }
+}
+
+/// Returns the median clock of the hubs in `reports`. Their clocks date the notices, not this host's.
+async fn measure_hub_time(hubs: &[&HubEntry], reports: &Reports) -> Timestamp {
+    let hubs = hubs.iter().filter(|hub| reports.contains_key(&hub.id));
+    let probes =
+        hubs.take(MAX_CONCURRENT_CONNECTION_COUNT).map(|hub| run_probe(measure_clock_offset(hub)));
+    let mut offsets_ms =
+        Vec::from_iter(futures_util::future::join_all(probes).await.into_iter().flatten());
+    offsets_ms.sort_unstable();
+    let median_ms = offsets_ms.get(offsets_ms.len() / 2).copied().unwrap_or(0);
+    Timestamp(Timestamp::from(SystemTime::now()).0.saturating_add_signed(median_ms))
 }
 
 /// Refuses to go on if a hub has a version that conflicts with the plan. Two different files with
