@@ -91,7 +91,7 @@ def test_lease_survives_silently_broken_connections(
         alice.start_sends(bob.address, ["block"])
         bob.wait_for_records("handled", 1)
         # The first renewal opens its connection.
-        time.sleep(3)
+        time.sleep(5)
         faults.silenced_at = time.monotonic()
         # This message ends the open poll, which would have kept the lease.
         alice.start_sends(bob.address, ["second"])

@@ -1,6 +1,7 @@
 """Each of a task's messages reaches a reader, in order, across closes, deaths and lost leases."""
 
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -35,9 +36,10 @@ class RemoteTask:
         return self.node.call_api("GET", f"/v1/agents/{self.agent}/messages/{message_id}/outcome")
 
 
-def open_task(node: Node, to: str, text: str) -> RemoteTask:
+def open_task(node: Node, to: str, text: str, **fields: object) -> RemoteTask:
     node.create_agent("alice")
-    change = node.call_api("POST", "/v1/agents/alice/tasks", {"to": to, "payload": {"text": text}})
+    body = {"to": to, "payload": {"text": text}} | fields
+    change = node.call_api("POST", "/v1/agents/alice/tasks", body)
     return RemoteTask(node, "alice", change["task"]["id"])
 
 
@@ -220,3 +222,42 @@ def test_error_about_a_subtask_fails_the_task(alice: Driver, bob: Driver) -> Non
     bob.start_server()
     assert alice.run_task(bob.address, "delegate") == [["failed", ""]]
     assert alice.records["reason"] == ["handler_error"]
+
+
+def test_update_lives_until_its_deadline(alice_node: Node, bob_node: Node) -> None:
+    """The timeout exceeds message_ttl, after which an update would leave a gap."""
+    requester = open_task(alice_node, bob_node.create_agent("bob"), "job", timeout_ms=200_000_000)
+    accept_task(bob_node).send_update("question", "input_required")
+    requester.wait_for_question("question")
+    details = requester.get_details()
+    assert details["deadline"] - details["question"]["expires_at"] < 1000
+
+
+def test_task_with_a_reused_key_runs_its_handler(
+    bob: Driver, alice_node: Node, tmp_path: Path
+) -> None:
+    alice_node.create_agent("alice")
+    alice_node.copy_data_to(tmp_path / "backup")
+    bob.start_server()
+    first = open_task(alice_node, bob.address, "block", idempotency_key="key", timeout_ms=15_000)
+    bob.wait_for_records("interrupted", 1)
+    # The restore frees the key, which otherwise takes ten minutes.
+    alice_node.restore_data_from(tmp_path / "backup")
+    second = open_task(alice_node, bob.address, "ask", idempotency_key="key")
+    second.send_update("done")
+    assert (second.id, second.wait_for_result()) == (first.id, "done")
+
+
+def test_resumed_task_that_was_canceled_is_not_failed(
+    alice: Driver, alice_node: Node, bob_node: Node
+) -> None:
+    requester = open_task(alice_node, address := bob_node.create_agent("bob"), "job")
+    accept_task(bob_node).send_update("unread", "working")
+    wait_until(lambda: requester.get_details()["unread_count"])
+    requester.send_update("", "canceled")
+    result = alice.run_task(address, "", task_id=requester.id)
+    assert result in [
+        {"reason": None, "may_have_been_processed": True},
+        {"may_have_been_processed": True},
+        {"error": "the task ended as canceled"},
+    ]

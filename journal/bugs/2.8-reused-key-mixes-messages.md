@@ -1,6 +1,6 @@
 # 2.8 A reused key gets another message's result, reply or position
 
-State: partly fixed
+State: fixed
 
 ## Found by
 
@@ -22,11 +22,15 @@ or waits at its sender while the earlier one is claimed. A reply names its reque
 place of `reply_to` if the id names a later request. Messages and settlements have a `send_id`. The requester's clock
 decides when a task id is free.
 
+The libraries pass `send_id` and the request's expiry. A server forgets a task id's ending when it gets a new request,
+and a request takes no reply that arrived before its call.
+
 ## Tests
 
 In `crates/sim/tests/scripted/messaging/send_identity.rs`: `reused_key_replaces_no_dead_letter`,
 `reused_key_replaces_no_result_of_another_task`, `reused_key_does_not_inherit_the_ordinal_of_an_expired_message`,
 `reused_key_gets_neither_the_outcome_nor_the_reply_of_a_handler_that_still_runs`.
+In `clients/conformance/test_task_updates.py`: `test_task_with_a_reused_key_runs_its_handler`.
 
 ## Cost
 
@@ -36,8 +40,3 @@ tables.
 ## Upgrade step
 
 Rust code that builds a `DeliveryKey` by its fields adds `send_id: None`.
-
-## Remaining
-
-A library's worker that remembers the end of a task interrupts the handler of a later task with the same idempotency
-key.

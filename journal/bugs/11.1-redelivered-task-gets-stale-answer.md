@@ -1,0 +1,29 @@
+# 11.1 A redelivered task completes with swapped answers
+
+State: fixed
+
+## Found by
+
+An independent model that tested the libraries and gateways.
+
+## Symptom
+
+The second attempt read the answer to the first attempt's second question as the answer to its own first question.
+
+## Cause
+
+An input did not name its question.
+
+## Fix
+
+A task update has `reply_to`. The libraries set it to the last question that the handle has read, and the node by
+default to the open question. A redelivered handler that has asked a question skips the answers to other questions. One
+that has asked none gets them, since it may continue from a checkpoint.
+
+## Tests
+
+In `clients/conformance/test_task_updates.py`: `test_redelivered_task_skips_the_answer_to_an_earlier_attempt`.
+
+## Cost
+
+A skipped answer is reported as `delivered`, because a rejection would fail the task.

@@ -1,0 +1,84 @@
+"""What the client libraries still get wrong. clients/conformance has their other tests."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import zoweave
+from harness.checks import assert_promise, wait_until
+
+# It exceeds the unread messages whose claims a library holds.
+UPDATE_COUNT = 4100
+GIL_WORKER = """
+import ctypes, sys, zoweave
+agent = zoweave.Client(*sys.argv[1:]).open_agent("bob")
+agent.serve(lambda _: print(flush=True) or ctypes.PyDLL(None).sleep(8), lease=2, concurrency=2)
+sys.stdin.read()
+"""
+
+
+def get_credentials(node):
+    return f"http://127.0.0.1:{node.http_port}", (node.directory / "secrets/api.token").read_text()
+
+
+@pytest.fixture
+def node(cluster):
+    return cluster.start_node("node", cluster.start_hubs(2)[0])
+
+
+@pytest.mark.known_bug("5.7")
+def test_close_keeps_a_large_backlog_of_unread_updates(node):
+    def send_updates(request, task):
+        item = {"agent": "bob", "task": task.id, "request": {"payload": {"text": "update"}}}
+        node.call_api("/v1/batch/task-updates", {"items": [item] * UPDATE_COUNT})
+
+    with zoweave.Client(*get_credentials(node)) as client:
+        client.open_agent("bob").serve(on_task=send_updates)
+        task = client.open_agent("alice").open_task("bob", "job")
+        path = f"/v1/agents/alice/tasks/{task.id}"
+        expected = {"state": "completed", "unread_count": 0}
+        wait_until(lambda: node.call_api(path).items() >= expected.items(), "the claims", 120)
+        wait_until(lambda: node.call_api(path)["claimed_count"] == 0, "the limit", 30, False)
+    with zoweave.Client(*get_credentials(node)) as client:
+        update_count = len(list(client.open_agent("alice").resume_task(task.id)))
+    assert_promise(update_count == UPDATE_COUNT + 1, f"{update_count = }")
+
+
+@pytest.mark.known_bug("5.10")
+def test_lease_survives_a_handler_that_holds_the_gil(node):
+    node.create_agent("bob")
+    first = node.send_message("bob", "bob", "first")
+    with subprocess.Popen(
+        [sys.executable, "-c", GIL_WORKER, *get_credentials(node)],
+        env={"PYTHONPATH": str(Path(zoweave.__file__).parents[1])},
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+    ) as worker:
+        assert worker.stdout.readline()
+        # This message ends the open poll, which would have kept the lease.
+        node.send_message("bob", "bob", "second")
+        outcome = node.get_outcome(first, 60_000)
+        worker.kill()
+    assert_promise(outcome["state"] == "delivered", outcome)
+
+
+@pytest.mark.known_bug("6.1")
+def test_resumed_task_omits_no_expired_update_silently(node):
+    def send_update(request, task):
+        task.send_update("update")
+
+    with zoweave.Client(*get_credentials(node)) as client:
+        client.open_agent("bob").serve(on_task=send_update)
+        alice = client.open_agent("alice")
+        body = {"to": "bob", "payload": {"text": "job"}, "timeout_ms": 15_000}
+        task_id = node.call_api("/v1/agents/alice/tasks", body)["task"]["id"]
+        path = f"/v1/agents/alice/tasks/{task_id}"
+        assert node.call_api(f"{path}?wait_ms=30000")["state"] == "completed"
+        wait_until(lambda: node.call_api(path)["unread_count"] == 0, "the expiry", 60)
+        try:
+            payloads = [update.payload for update in alice.resume_task(task_id)]
+        except zoweave.ZoweaveError:
+            return
+    assert_promise("update" in payloads, payloads)
