@@ -40,6 +40,9 @@ The random driver runs the operator's command while it heals.
 
 - The home hub first took reports only once it had caught up. After a failback it needs the reporting cosigners for that, and simulator seed 35 deadlocked.
 - `CaughtUp` first also announced a checked disk. The simulator took it for a catch-up, so `DiskChecked` is a reply of its own.
+- The simulator also took a view's certification for a catch-up, although a recovering cosigner signs those, and so called a true alert false.
+- A repeated `--lost-rotations` first counted from the current tip, so repeating it postponed its end.
+- A restored node first raised `unconfirmed` on `NeedOwnerProof`. It knows of its restore, and raises `restored`.
 
 ## Replaced tests
 

@@ -126,7 +126,9 @@ fn inspect_group_frame(hub: usize, frame: &GroupFrame, mut record: impl FnMut(Ob
             // A home hub serves single agents before it has caught up on all.
             false
         }
-        GroupBody::Reply(GroupReply::Cosigned { .. } | GroupReply::CaughtUp) => true,
+        // A recovering cosigner certifies views too, without counters.
+        GroupBody::Reply(GroupReply::Cosigned { counters, .. }) => !counters.is_empty(),
+        GroupBody::Reply(GroupReply::CaughtUp) => true,
         GroupBody::Reply(GroupReply::Summary(summary)) => summary.state.is_current(),
         _ => false,
     };

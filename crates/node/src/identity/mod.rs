@@ -48,8 +48,8 @@ pub struct Identity {
     sessions: Sessions,
     cosigners: Cosigners,
     move_preparations: MovePreparations,
-    /// The sequence number up to which each agent repeats its lost rotations.
-    rotation_targets: HashMap<AgentId, u32>,
+    /// The sequence numbers from which and up to which each agent repeats its lost rotations.
+    rotation_targets: HashMap<AgentId, (u32, u32)>,
     timers: Timers<Timer>,
     /// The version under which the agents were assigned to their links.
     federation_version: u32,

@@ -54,13 +54,15 @@ impl Identity {
     ) {
         if self.may_have_lost_rotations(store, id) {
             let sequence_number = self.keys[id].latest_key_state().tip.sequence_number;
-            self.rotation_targets.insert(id, sequence_number + lost_rotation_count + 1);
+            // A repeated command counts from where the first one began.
+            let (start, target) = self.rotation_targets.entry(id).or_insert((sequence_number, 0));
+            *target = (*start + lost_rotation_count + 1).max(*target);
         }
     }
 
     /// Each repeated rotation is a recovery, so the last one sets the fence above every lost key.
     pub(super) fn continue_lost_rotations(&mut self, context: &mut Context, id: AgentId) {
-        let Some(&target) = self.rotation_targets.get(&id) else { return };
+        let Some(&(_, target)) = self.rotation_targets.get(&id) else { return };
         let controller = &mut self.keys[id];
         if controller.tip().sequence_number >= target {
             self.rotation_targets.swap_remove(&id);

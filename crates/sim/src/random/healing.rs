@@ -131,16 +131,18 @@ impl Driver {
     /// Does what an operator must do, which is to end a conflict, and to bound the lost rotations.
     fn check_agents(&mut self) -> Result<(), String> {
         for agent in self.agents.clone() {
+            let wait_reason = self.find_agent_info(&agent).and_then(|info| info.wait_reason);
+            if wait_reason.is_some_and(|reason| reason.contains("--lost-rotations")) {
+                self.recover_lost_rotations(&agent)?;
+            }
+        }
+        for agent in self.agents.clone() {
             let info = self.find_agent_info(&agent);
             let state = info.as_ref().map(|info| info.state);
             if state == Some(AgentState::Conflict) {
                 let (agents, wait) = (vec![agent.name.clone()], Duration::ZERO);
                 self.simulation
                     .submit_command(agent.node, IdentityCommand::Recover { agents, wait });
-            }
-            let wait_reason = info.as_ref().and_then(|info| info.wait_reason.as_deref());
-            if wait_reason.is_some_and(|reason| reason.contains("--lost-rotations")) {
-                self.recover_lost_rotations(&agent)?;
             }
             let is_expected = match state {
                 Some(AgentState::Attached | AgentState::Duplicitous) => true,
