@@ -111,16 +111,8 @@ export class Consumer {
       CLOSE_TIMEOUT_MS,
     );
     try {
-      for (;;) {
-        while (this.#settling.size > 0) await Promise.all(this.#settling.values());
-        // Without a cursor, the node also lists the claims of a response that never arrived.
-        const { messages } = await this.#postPoll(
-          { max_in_flight: 0, own_tasks: false },
-          this.#failure.signal,
-        );
-        if (messages.length === 0) return;
-        for (const key of messages) this.#queueSettlement(key, "release");
-      }
+      while (this.#settling.size > 0) await Promise.all(this.#settling.values());
+      await this.#postPoll({ close: true }, this.#failure.signal);
     } finally {
       clearTimeout(timer);
       this.#stopRenewals?.();

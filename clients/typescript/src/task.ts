@@ -118,7 +118,8 @@ export class Task {
     if (isQuestion(request.state)) this.#unconfirmedQuestionCount++;
     try {
       const timeoutMs = this.#retryDeadline - performance.now();
-      const id = await this.#sender.submitTaskUpdate(this.id, request, options, timeoutMs);
+      const update = { ...request, attempt: this.#origin.request?.attempt };
+      const id = await this.#sender.submitTaskUpdate(this.id, update, options, timeoutMs);
       if (isQuestion(request.state)) this.#askedIds.add(id);
     } catch (error) {
       const cause = unwrapError(error);

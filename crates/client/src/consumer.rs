@@ -150,6 +150,7 @@ impl Consumer {
             max_attempts,
             redeliver_delay_ms: to_milliseconds(redeliver_delay),
             own_tasks,
+            close: false,
         };
         let renewals = start_renewals(&client, request.consumer.clone(), lease);
         let shared = Arc::new(Shared {
@@ -205,23 +206,9 @@ impl Consumer {
 
     async fn release_claims(&mut self) -> Result<()> {
         self.polling.shutdown().await;
-        // Without a cursor, the node also lists the claims of a response that never arrived.
-        let request = PollRequest {
-            max_in_flight: 0,
-            own_tasks: false,
-            wait_ms: 0,
-            ..self.shared.request.clone()
-        };
-        loop {
-            self.unsettled.closed().await;
-            let response = retry_call(|| self.shared.client.poll_inbox(&request)).await?;
-            if response.messages.is_empty() {
-                return Ok(());
-            }
-            for message in response.messages {
-                self.create_delivery(message).release();
-            }
-        }
+        self.unsettled.closed().await;
+        let request = PollRequest { close: true, ..self.shared.request.clone() };
+        retry_call(|| self.shared.client.poll_inbox(&request)).await.map(drop)
     }
 
     fn create_delivery(&self, message: ReceivedMessage) -> Delivery {

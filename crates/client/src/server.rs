@@ -225,6 +225,7 @@ impl Dispatcher {
                 deadline: Instant::now() + compute_lifetime(&delivery.message),
                 redelivers: options.redeliver,
                 is_redelivered: delivery.message.redelivered,
+                attempt: delivery.message.attempt,
             };
             let task = Task::new(agent.clone(), self.router.add_route(id), origin);
             self.task_ids.insert(id);

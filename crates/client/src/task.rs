@@ -28,7 +28,7 @@ pub struct Task(Arc<Shared>);
 pub(crate) enum Origin {
     Opened,
     Resumed { consumer: Name },
-    Worker { deadline: Instant, redelivers: bool, is_redelivered: bool },
+    Worker { deadline: Instant, redelivers: bool, is_redelivered: bool, attempt: u32 },
 }
 
 struct Shared {
@@ -113,7 +113,10 @@ impl Task {
         self.0.is_finishing.fetch_or(state.is_some_and(TaskState::is_terminal), Ordering::SeqCst);
         request.reply_to = request.reply_to.or(lock_mutex(&self.0.questions).last_read_id);
         let retry_timeout = match self.0.origin {
-            Origin::Worker { deadline, .. } => deadline - Instant::now(),
+            Origin::Worker { deadline, attempt, .. } => {
+                request.attempt = Some(attempt);
+                deadline - Instant::now()
+            }
             _ => Duration::ZERO,
         };
         let question = is_question(state).then(|| self.0.unconfirmed_questions.subscribe());

@@ -60,4 +60,5 @@ zoweave_runtime::define_table_ids! {
     FORMER_ACCESS_KEYS = 172,
     RESTORED_LOGS = 180,
     CARD_WITHDRAWALS = 195,
+    TASK_ATTEMPTS = 200,
 }

@@ -122,6 +122,9 @@ pub struct ReceiptContent {
     pub disposition: Disposition,
     /// The send whose outcome this is. Receipts of versions 0.1 and 0.2 end before this field.
     pub send_id: Option<SendId>,
+    /// The recipient's application had ended the failed message's task. The task's last message,
+    /// which this receipt can overtake, decides its state.
+    pub follows_task_end: bool,
 }
 
 /// What the recipient did with a copy of a message. Only `Finished` is the message's outcome.
@@ -189,7 +192,7 @@ impl ReceiptContent {
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         codec::decode(bytes).or_else(|_| {
             let (sender_fence, disposition) = codec::decode(bytes)?;
-            Ok(Self { sender_fence, disposition, send_id: None })
+            Ok(Self { sender_fence, disposition, send_id: None, follows_task_end: false })
         })
     }
 }
@@ -362,7 +365,12 @@ mod tests {
             (Disposition::Claimed, "0202"),
             (Disposition::Rejected { sender_sequence_number: 9, rejection }, "02040901"),
         ] {
-            let receipt = ReceiptContent { sender_fence: 2, disposition, send_id: None };
+            let receipt = ReceiptContent {
+                sender_fence: 2,
+                disposition,
+                send_id: None,
+                follows_task_end: false,
+            };
             assert_eq!(hex::encode(codec::encode(&receipt)), format!("{expected}00"));
             assert_eq!(ReceiptContent::decode(&hex::decode(expected).unwrap()), Ok(receipt));
         }

@@ -133,21 +133,9 @@ class Consumer:
                 self._settling.add(task)
 
     async def _release_claims(self) -> None:
-        # Without a cursor, the node also lists the claims of a response that never arrived.
-        request = self._request | {
-            "cursor": None,
-            "max_in_flight": 0,
-            "own_tasks": False,
-            "wait_ms": 0,
-        }
-        while True:
-            while self._settling:
-                await asyncio.gather(*self._settling)
-            response = await self._transport.retry_request("POST", "/v1/inbox", request)
-            if not response["messages"]:
-                return
-            for fields in response["messages"]:
-                self.settle_message(Message.from_json(fields), "release")
+        while self._settling:
+            await asyncio.gather(*self._settling)
+        await self._transport.retry_request("POST", "/v1/inbox", self._request | {"close": True})
 
     async def _post_settlements(self, settlement: Settlement) -> None:
         queued_keys = self._queued_keys[settlement]

@@ -76,6 +76,10 @@ pub struct PollRequest {
     /// will not poll again sets this to false, so that the task's messages need not await its lease.
     #[serde(default = "get_default_own_tasks")]
     pub own_tasks: bool,
+    /// Releases all the consumer's claims and tasks, and returns no messages. The consumer must have
+    /// settled each message that a handler has seen.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub close: bool,
 }
 
 impl PollRequest {
@@ -93,6 +97,7 @@ impl PollRequest {
             max_attempts: DEFAULT_MAX_ATTEMPTS,
             redeliver_delay_ms: DEFAULT_REDELIVER_DELAY_MS,
             own_tasks: get_default_own_tasks(),
+            close: false,
         }
     }
 }

@@ -62,6 +62,10 @@ pub struct UpdateTaskRequest {
     /// Only with the state `failed`: `handler_error`, which is the default, or `too_large`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<FailureReason>,
+    /// For a worker, the `attempt` with which it received the request. The update fails as
+    /// `task_ended` if the request has since been redelivered to another consumer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub attempt: Option<u32>,
     pub payload: Payload,
     #[serde(skip_serializing_if = "Headers::is_empty")]
     pub headers: Headers,

@@ -110,6 +110,17 @@ pub(super) fn list_queues(store: &Store) -> impl Iterator<Item = (QueueId, Envel
     rows.map(|((queue, _), summary)| (queue, summary))
 }
 
+/// Lists those of `queues` that hold an envelope, each with the position of its first one.
+pub(super) fn list_first_positions(
+    store: &Store,
+    queues: std::ops::RangeInclusive<QueueId>,
+) -> impl Iterator<Item = (QueueId, Position)> {
+    let (first, last) = queues.into_inner();
+    let find_key =
+        move |start| Some(store.scan(&QUEUES, start..=(last, Position::MAX), 1).pop()?.0);
+    std::iter::successors(find_key((first, 0)), move |&(queue, _)| find_key((queue, Position::MAX)))
+}
+
 pub(super) fn read_summary(
     store: &Store,
     queue: QueueId,

@@ -7,6 +7,7 @@
 
 mod admission;
 mod backlog;
+mod barriers;
 mod delivery;
 pub(crate) mod migrations;
 mod probes;
@@ -30,6 +31,7 @@ use zoweave_runtime::flow_control::{AckQueue, Unanswered};
 use zoweave_runtime::{LinkId, Timers};
 
 use self::backlog::{EnvelopeSummary, Position};
+use self::barriers::Barriers;
 use self::queue::{Destination, QueueId};
 pub(crate) use self::quota::has_mail_in_transit;
 pub use self::quota::{BacklogUsage, Quotas, Usage};
@@ -62,6 +64,7 @@ pub(crate) struct Relay {
     early_acks: AckQueue,
     durable_acks: AckQueue,
     replies: Replies,
+    barriers: Barriers,
     restarts: RestartNotifier,
     next_position: Position,
     /// The link on which each mailbox delivers. Only [`Event::AgentAttached`] replaces it, because a
@@ -95,6 +98,7 @@ impl Relay {
             early_acks: AckQueue::default(),
             durable_acks: AckQueue::default(),
             replies: Replies::default(),
+            barriers: Barriers::default(),
             restarts: RestartNotifier::default(),
             next_position: backlog::read_next_position(store),
             delivery_links: HashMap::default(),
@@ -135,6 +139,9 @@ impl Relay {
                 for probe in probes {
                     self.receive_probe(context, routes, (link, role), probe);
                 }
+            }
+            (RelayFrame::MailboxBarrier(stream), LinkRole::Node) => {
+                self.add_barrier(context.io.now.monotonic, routes, link, stream);
             }
             (RelayFrame::GrantCredit(stream), LinkRole::Node) => {
                 let mailbox = Destination::Mailbox(stream.recipient);
@@ -212,6 +219,7 @@ impl Relay {
         self.delete_answered(context, routes);
         self.delete_expired(context);
         self.transmit_backlog(context, routes);
+        self.answer_barriers(context);
         for queue in self.shrunk_queues.drain(..) {
             match self.scheduler.read_queue(&context.io.store, queue, 0, 1).first() {
                 Some((_, first)) => self.scheduler.record_first_envelope(queue, first),
@@ -232,6 +240,7 @@ impl Relay {
     pub fn next_timeout(&self) -> Option<Instant> {
         let deadlines = [
             (!self.scheduler.is_empty()).then_some(self.next_expiry_check),
+            self.barriers.next_deadline(),
             self.dial_deadlines.next(),
             self.scheduler.next_deadline(),
             self.transmitter.next_deadline(),

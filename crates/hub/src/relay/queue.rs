@@ -5,7 +5,7 @@
 //! the recipient's node gives credit to each stream separately.
 
 use serde::{Deserialize, Serialize};
-use zoweave_protocol::wire::relay::StreamId;
+use zoweave_protocol::wire::relay::{QueueTag, StreamId};
 use zoweave_protocol::{AgentId, EnvelopeKind, HubId};
 use zoweave_runtime::store::Key;
 
@@ -50,6 +50,17 @@ impl QueueId {
         let queue = Self::new(Destination::Mailbox(stream.recipient), stream, kind);
         let bucket = queue.bucket ^ hash_identifier(stream.recipient.0) << 2;
         Self { destination: Destination::Peer(stream.recipient_hub), bucket, ..queue }
+    }
+
+    /// Returns a range with the mailbox queues of `stream` for every `queue_tag`.
+    pub fn build_sender_range(stream: StreamId) -> std::ops::RangeInclusive<Self> {
+        let queue =
+            Self::new(Destination::Mailbox(stream.recipient), stream, EnvelopeKind::Message);
+        let tag_mask = u64::from(QueueTag::MAX) << 1;
+        Self { bucket: queue.bucket & !tag_mask, ..queue }..=Self {
+            bucket: queue.bucket | tag_mask,
+            ..queue
+        }
     }
 
     pub fn turn_group(self) -> TurnGroup {

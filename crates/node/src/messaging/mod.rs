@@ -211,6 +211,9 @@ impl Pipeline {
             RelayFrame::Probe(probes) => {
                 self.receiver.answer_probes(services, &self.inbox, link, probes)
             }
+            RelayFrame::MailboxBarrier(stream) => {
+                self.inbox.handle_mailbox_barrier(services, link, stream)
+            }
             RelayFrame::HubRestarted { hub } => self.outbox.handle_hub_restart(hub),
             RelayFrame::Bounced { key, refusal } if key.kind == EnvelopeKind::Message => {
                 self.outbox.handle_refusal(services, key, refusal);

@@ -28,6 +28,8 @@ pub const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(100);
 pub const MESSAGE_ACK_DELAY_MS: u16 = 180;
 /// Nothing waits for the answer to a receipt, so it can accompany a much later frame.
 pub const RECEIPT_ACK_DELAY_MS: u16 = 10_000;
+/// How long after an attach a task's request can wait for [`RelayFrame::MailboxBarrier`].
+pub const MAILBOX_BARRIER_TIMEOUT: Duration = Duration::from_mins(1);
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum RelayFrame {
@@ -56,6 +58,9 @@ pub enum RelayFrame {
     /// Cosigner to home hub: these hubs have unfinished mail for it, and await its hello.
     Watchers(Vec<HubId>),
     Probe(Vec<Probe>),
+    /// From a node. The hub returns it once the node has answered each message from this sender, to
+    /// any queue, that was in the mailbox and has credit.
+    MailboxBarrier(StreamId),
 }
 
 impl RelayFrame {

@@ -69,9 +69,12 @@ pub(super) fn build_finished_account(hub: HubId, sender: AgentId) -> Account {
 
 /// It has the same depth, and so the same share of the disk, as one sender.
 pub(super) fn build_results_account() -> Account {
-    let quota = store::Usage { item_count: 1 << 20, byte_count: 1 << 30 };
-    build_finished_root()
-        .child(AccountKind("tasks"), &())
-        .child(AccountKind("results"), &())
-        .with_quota(quota)
+    build_finished_root().child(AccountKind("tasks"), &()).child(AccountKind("results"), &())
+}
+
+/// It ignores the free space, since a shortage can pass and a deleted result does not return.
+pub(super) fn exceeds_results_quota(store: &store::Store) -> bool {
+    const QUOTA: store::Usage = store::Usage { item_count: 1 << 20, byte_count: 1 << 30 };
+    let usage = store.get_usage(&build_results_account());
+    usage.item_count > QUOTA.item_count || usage.byte_count > QUOTA.byte_count
 }

@@ -27,6 +27,10 @@ impl Inbox {
         let key =
             InboxKey { agent: header.recipient, sender: header.sender, id: header.message_id };
         let send = accepted.content.send;
+        if accepted.content.task.is_some_and(|part| !part.is_update()) {
+            // The answer can then arrive before the first poll.
+            self.mailbox_barriers.try_pass_barrier(services, key, accepted.sender.home);
+        }
         let disposition = self.record_copy(services, key, accepted);
         self.gaps.notify_successors(key);
         if let Some(disposition) = disposition {
@@ -166,6 +170,7 @@ impl Inbox {
                 is_extended: false,
                 link: build_link(&accepted.header, &accepted.content),
                 sender_hub: accepted.sender.home,
+                follows_task_end: false,
             };
             store_outcome(services, key, accepted.content.task, finished);
         } else {

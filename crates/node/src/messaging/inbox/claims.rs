@@ -1,9 +1,10 @@
 //! Claims ready messages for a consumer, after checking their sender's key, expiry and task again.
 
+use std::task::Poll;
 use std::time::Duration;
 
 use zoweave_protocol::content::{Disposition, Rejection};
-use zoweave_protocol::{AgentId, Instant, MessageId, Name};
+use zoweave_protocol::{AgentId, FailureReason, Instant, MessageId, Name};
 use zoweave_runtime::Store;
 use zoweave_runtime::scheduling::{Cost, Job};
 
@@ -12,6 +13,7 @@ use super::sender_checks::{SenderStatus, check_sender};
 use super::tables::{InboxKey, InboxMessage, State, UNFINISHED};
 use super::{Inbox, queue_receipt};
 use crate::messaging::services::Services;
+use crate::pins::SenderRejection;
 
 const CLAIM_JOB: Job = Job("claims");
 
@@ -165,6 +167,14 @@ impl Inbox {
         let is_valid = match check_sender(services, key, &message) {
             SenderStatus::Valid { .. } => true,
             SenderStatus::Pending => return self.postpone_claim(services, key, &mut message),
+            // No valid copy can follow, and the task's reader would wait for this update.
+            SenderStatus::Rejected(SenderRejection::Retired | SenderRejection::Duplicitous)
+                if message.is_task_update()
+                    && message.task_context.is_some()
+                    && message.dead_letter_reason.is_none() =>
+            {
+                return self.fail_message(services, key, message, FailureReason::TaskEnded);
+            }
             SenderStatus::Blocked | SenderStatus::Rejected(_) => false,
         };
         let (tip, expires_at) = (message.copy.sender_tip, message.copy.expires_at);
@@ -189,7 +199,13 @@ impl Inbox {
             let deadline = services.now().monotonic + delay;
             return self.delay_message(services, key, &mut message, deadline);
         }
-        if let Err(reason) = self.apply_claimed_message(services, key, &mut message) {
+        if message.copy.task.is_none() && self.streams.has_earlier_reserved(key, &message) {
+            return self.postpone_claim(services, key, &mut message);
+        }
+        let Poll::Ready(reply_queue) = self.prepare_request(services, key, &message) else {
+            return self.postpone_claim(services, key, &mut message);
+        };
+        if let Err(reason) = self.apply_claimed_message(services, key, &mut message, reply_queue) {
             return self.fail_message(services, key, message, reason);
         }
         let lease = self.consumers.get(name).expect("the consumer is being served").lease;

@@ -7,9 +7,11 @@ use zoweave_client::types::{ApiError, ErrorCode};
 use zoweave_protocol::collections::{Entry, HashMap, HashSet};
 use zoweave_protocol::{AgentId, Instant, Name, StateVersion};
 use zoweave_runtime::scheduling::RoundTripEstimator;
+use zoweave_runtime::store::CommitNumber;
 use zoweave_runtime::{RequestId, Timers};
 
 use super::claim_ahead::extend_limit;
+use super::lease_clock::LeaseClock;
 use super::settle::CONFIRMATION_TIMEOUT;
 use super::tables::{InboxKey, Lease, TaskStream};
 
@@ -21,6 +23,8 @@ pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The node must run this long past a lease's end, so that a call which arrived while the node was
 /// paused is read before the consumer counts as dead.
 const LEASE_GRACE_PERIOD: Duration = Duration::from_millis(500);
+/// Bounds the checks of a lease that is about to expire while its clock is stopped.
+const MIN_LEASE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(super) struct Consumers {
@@ -34,6 +38,9 @@ pub(super) struct Consumers {
     /// The consumers that the next flush serves.
     scheduled: HashSet<Name>,
     timers: Timers<Name>,
+    pub lease_clock: LeaseClock,
+    /// The consumers that have claims or tasks, and no open call.
+    running_leases: HashSet<Name>,
 }
 
 #[derive(Default)]
@@ -43,6 +50,9 @@ pub(super) struct Consumer {
     pub subscription: Option<Subscription>,
     pub poll: Option<OpenPoll>,
     pub last_settlement: Option<RequestId>,
+    pub open_settlement_count: usize,
+    /// The commit of the lease's latest change, for which a poll's response waits.
+    pub lease_commit: CommitNumber,
     /// Whether its latest poll overlapped a settlement call. It then gets its next messages without
     /// the answer to such a call.
     pub is_pipelined: bool,
@@ -54,6 +64,8 @@ pub(super) struct Consumer {
     pub claims: BTreeMap<u64, Claim>,
     /// The claims that later responses will hold, by position.
     pub offers: BTreeMap<u64, Offer>,
+    /// The offers whose agent is outside the present subscription, by position.
+    unsubscribed_offers: HashMap<u64, Offer>,
     /// The agent of each offer that is withheld because of its sender, by position. The consumer may
     /// have seen the message, so the claim remains, or may not, so it occupies no slot.
     pub withheld_offers: HashMap<u64, AgentId>,
@@ -78,8 +90,9 @@ pub(super) struct Consumer {
     candidates: VecDeque<AgentId>,
     candidate_set: HashSet<AgentId>,
     pub last_call_at: Instant,
-    lease_deadline: Instant,
-    is_in_grace_period: bool,
+    /// On the [`LeaseClock`]. Absent until the flush after the consumer's last call.
+    lease_started_at: Option<Duration>,
+    next_lease_check_at: Instant,
 }
 
 pub(super) struct Subscription {
@@ -143,11 +156,46 @@ impl Consumers {
         self.schedule_all();
     }
 
+    /// Renews the lease of an existing consumer, and returns that consumer.
+    pub fn renew_lease(&mut self, name: &Name, now: Instant) -> Option<&mut Consumer> {
+        let consumer = self.consumers.get_mut(name)?;
+        consumer.renew_lease(now);
+        self.scheduled.insert(name.clone());
+        Some(consumer)
+    }
+
+    /// The lease starts at the next flush, unless another call is open.
+    pub fn close_settlement(&mut self, name: &Name) {
+        if let Some(consumer) = self.consumers.get_mut(name) {
+            consumer.open_settlement_count = consumer.open_settlement_count.saturating_sub(1);
+            self.scheduled.insert(name.clone());
+        }
+    }
+
+    /// Starts or stops the consumer's lease, and returns whether it has expired.
+    pub fn update_lease(&mut self, name: &Name, now: Instant) -> bool {
+        let Some(consumer) = self.consumers.get_mut(name) else { return false };
+        if consumer.poll.is_some() || consumer.open_settlement_count > 0 || !consumer.needs_lease()
+        {
+            self.running_leases.swap_remove(name);
+            consumer.next_lease_check_at = now + IDLE_TIMEOUT;
+            return false;
+        }
+        self.running_leases.insert(name.clone());
+        let elapsed = self.lease_clock.elapsed();
+        let duration = Duration::from_millis(consumer.lease.duration_ms) + LEASE_GRACE_PERIOD;
+        let remaining =
+            (*consumer.lease_started_at.get_or_insert(elapsed) + duration).saturating_sub(elapsed);
+        consumer.next_lease_check_at = now + remaining.max(MIN_LEASE_CHECK_INTERVAL);
+        remaining.is_zero()
+    }
+
     pub fn remove(&mut self, name: &Name) {
         self.unsubscribe(name);
         self.consumers.swap_remove(name);
         self.scheduled.swap_remove(name);
         self.timers.cancel(name);
+        self.running_leases.swap_remove(name);
     }
 
     /// Creates the consumer if needed. `candidates` must include each agent with a ready message.
@@ -158,8 +206,11 @@ impl Consumers {
             self.subscribers.entry(*agent).or_default().push_back(subscriber);
         }
         let consumer = self.consumers.entry(name.clone()).or_default();
-        consumer.offers.retain(|_, offer| subscription.covers(offer.key.agent));
         consumer.subscription = Some(subscription);
+        let offers = std::mem::take(&mut consumer.offers).into_iter();
+        for (position, offer) in offers.chain(std::mem::take(&mut consumer.unsubscribed_offers)) {
+            consumer.add_offer(position, offer);
+        }
         consumer.candidate_set = candidates.iter().copied().collect();
         consumer.candidates = candidates.into();
     }
@@ -222,6 +273,7 @@ impl Consumers {
         let Some(consumer) = self.consumers.get_mut(name) else { return };
         let Some(Claim { key, .. }) = consumer.claims.remove(&position) else { return };
         consumer.offers.remove(&position);
+        consumer.unsubscribed_offers.swap_remove(&position);
         consumer.withheld_offers.swap_remove(&position);
         consumer.input_claims.swap_remove(&position);
         consumer.exclusive_claim.take_if(|exclusive| *exclusive == position);
@@ -344,7 +396,9 @@ impl Consumers {
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
-        if self.scheduled.is_empty() { self.timers.next() } else { Some(Instant::default()) }
+        let tick_at = (!self.running_leases.is_empty()).then(|| self.lease_clock.next_tick_at());
+        let serve_at = (!self.scheduled.is_empty()).then(Instant::default);
+        [serve_at, tick_at, self.timers.next()].into_iter().flatten().min()
     }
 }
 
@@ -429,42 +483,41 @@ impl Consumer {
 
     /// Offers every claim again. A poll's token may cover only the agents that it subscribes to.
     pub fn repeat_offers(&mut self) {
-        for (&position, &Claim { key, .. }) in &self.claims {
-            if self.covers(key.agent) {
-                self.offers.entry(position).or_insert(Offer { key, unseen_version: None });
-            }
+        for (position, Claim { key, .. }) in self.claims.clone() {
+            self.add_offer(position, Offer { key, unseen_version: None });
         }
     }
 
-    pub fn renew_lease(&mut self, now: Instant) {
-        self.last_call_at = now;
-        self.lease_deadline = now + Duration::from_millis(self.lease.duration_ms);
-        self.is_in_grace_period = false;
+    fn add_offer(&mut self, position: u64, offer: Offer) {
+        if self.covers(offer.key.agent) {
+            self.offers.entry(position).or_insert(offer);
+        } else {
+            self.unsubscribed_offers.insert(position, offer);
+        }
+    }
+
+    fn renew_lease(&mut self, now: Instant) {
+        (self.last_call_at, self.lease_started_at) = (now, None);
+    }
+
+    pub fn needs_lease(&self) -> bool {
+        !(self.claims.is_empty() && self.tasks.is_empty())
+    }
+
+    /// Whether the open poll only lists the claims, in order to release them.
+    pub fn is_closing(&self) -> bool {
+        !self.lease.owns_tasks && self.poll.is_some_and(|poll| poll.max_in_flight == 0)
     }
 
     pub fn is_idle(&self, now: Instant) -> bool {
         self.poll.is_none() && now >= self.last_call_at + IDLE_TIMEOUT
     }
 
-    /// Returns whether the consumer, which has no open poll, counts as dead.
-    pub fn check_lease_expired(&mut self, now: Instant) -> bool {
-        if now < self.lease_deadline {
-            return false;
-        }
-        if now > self.lease_deadline + LEASE_GRACE_PERIOD {
-            // The timer fired late, so the node was not running and could not be called.
-            self.renew_lease(now);
-            return false;
-        }
-        self.lease_deadline = now + LEASE_GRACE_PERIOD;
-        std::mem::replace(&mut self.is_in_grace_period, true)
-    }
-
     pub fn compute_deadline(&self, now: Instant) -> Instant {
         match self.poll {
             Some(poll) if !self.has_pending_offer => poll.deadline,
             Some(poll) => poll.deadline + CONFIRMATION_TIMEOUT,
-            None if self.is_idle(now) => self.lease_deadline,
+            None if self.is_idle(now) => self.next_lease_check_at,
             None => self.last_call_at + IDLE_TIMEOUT,
         }
     }

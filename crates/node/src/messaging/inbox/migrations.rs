@@ -109,6 +109,7 @@ pub const ADD_FINISHED_IDENTITIES: Migration = Migration {
                 is_extended: old.is_extended,
                 link: convert_link(old.link),
                 sender_hub: old.sender_hub,
+                follows_task_end: false,
             };
             store.put(&FINISHED, &key, &finished);
         })

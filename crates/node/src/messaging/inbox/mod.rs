@@ -12,7 +12,9 @@ mod claims;
 mod consumers;
 mod credit;
 mod dead_letters;
+mod lease_clock;
 mod logged_claims;
+mod mailbox_barriers;
 pub mod migrations;
 mod offers;
 mod order;
@@ -48,6 +50,7 @@ pub use self::claims::read_claims;
 use self::consumers::{Claim, Consumers};
 use self::credit::WithheldCredit;
 use self::logged_claims::ClaimCollections;
+use self::mailbox_barriers::MailboxBarriers;
 use self::order::Gaps;
 pub(super) use self::send_comparison::find_answered_expiry;
 use self::sender_checks::PendingChecks;
@@ -78,6 +81,7 @@ pub(super) struct Inbox {
     /// When each message in [`State::Delayed`] returns to its queue.
     delays: Timers<InboxKey>,
     pending_checks: PendingChecks,
+    mailbox_barriers: MailboxBarriers,
     task_routes: TaskRoutes,
     unused_queues: UnusedQueues,
     sweeps: Sweeps,
@@ -117,6 +121,7 @@ impl Inbox {
             ready: BTreeMap::new(),
             delays: Timers::new(),
             pending_checks: PendingChecks::default(),
+            mailbox_barriers: MailboxBarriers::default(),
             gaps: Gaps::default(),
             streams: Streams::default(),
             task_routes: TaskRoutes::default(),
@@ -151,6 +156,7 @@ impl Inbox {
                     inbox.gaps.add_candidate(key);
                 }
                 inbox.add_to_indexes(key, &message);
+                inbox.streams.add_loaded_claim(key, &message);
                 if message.dead_letter_reason.is_some() {
                     inbox.retried_messages.insert(key);
                 }
@@ -196,6 +202,7 @@ impl Inbox {
     }
 
     pub fn handle_attach(&mut self, services: &mut Services, agent: AgentId) {
+        self.mailbox_barriers.reset_barriers(agent, services.now().monotonic);
         // A report of an earlier epoch may have been lost, although a later version is confirmed.
         for key in self.consumers.list_claims(agent) {
             if let Some(message) = self.get_unfinished(services.store(), key) {
@@ -383,6 +390,7 @@ impl Inbox {
                 is_extended: message.is_extended,
                 link: message.link,
                 sender_hub: message.copy.sender_hub,
+                follows_task_end: false,
             };
             store_outcome(services, key, message.copy.task, finished);
         }
@@ -400,8 +408,10 @@ fn store_outcome(
     services: &mut Services,
     key: InboxKey,
     task: Option<TaskPart>,
-    finished: FinishedMessage,
+    mut finished: FinishedMessage,
 ) {
+    finished.follows_task_end = finished.result.is_err()
+        && task.is_some_and(|part| task_effects::is_ended_by_application(services, key, part));
     services
         .store_mut()
         .charge_account(&build_finished_account(finished.sender_hub, key.sender), 0);
@@ -430,7 +440,13 @@ fn build_outcome_receipt(key: InboxKey, finished: FinishedMessage) -> Receipt {
         && !mutation::is_removed(Rule::UnprocessedOutcomeIsLogged))
         || (finished.is_extended && !mutation::is_removed(Rule::ExtendedRecordIsLogged));
     let send = finished.send.latest;
-    Receipt { send, recipient_sequence_number, needs_logged_claim, ..receipt }
+    Receipt {
+        send,
+        recipient_sequence_number,
+        needs_logged_claim,
+        follows_task_end: finished.follows_task_end,
+        ..receipt
+    }
 }
 
 fn queue_receipt(
@@ -456,6 +472,7 @@ fn build_receipt(
         send: None,
         recipient_sequence_number: 0,
         needs_logged_claim: false,
+        follows_task_end: false,
         disposition,
     }
 }

@@ -17,7 +17,9 @@ use super::Inbox;
 use super::claim_ahead::FreeSlots;
 use super::consumers::IDLE_TIMEOUT;
 use super::sender_checks::{SenderStatus, check_sender};
-use super::tables::{InboxKey, InboxMessage, State, StoredBody, TaskStream, UNFINISHED, read_body};
+use super::tables::{
+    InboxKey, InboxMessage, State, StoredBody, TaskStream, UNFINISHED, try_read_body,
+};
 use super::task_effects::is_obsolete;
 use crate::messaging::outbox::is_id_reused_after;
 use crate::messaging::services::Services;
@@ -99,11 +101,13 @@ impl Inbox {
             let Some(message) = services.store().get(&UNFINISHED, &key) else { return false };
             let task = message.copy.task.map(|part| key.to_task_stream(part));
             // A handler may be waiting for the update while it occupies the slot.
-            let may_overtake = task.filter(|_| message.is_task_update()).is_some_and(|task| {
-                self.task_routes.is_owned(task)
-                    && !omitted.tasks.contains(&task)
-                    && !consumer.has_demand_in(key.agent, &message.copy.queue)
-            });
+            // A closing consumer runs no handler, and would exit with the claims that are omitted.
+            let may_overtake = consumer.is_closing()
+                || task.filter(|_| message.is_task_update()).is_some_and(|task| {
+                    self.task_routes.is_owned(task)
+                        && !omitted.tasks.contains(&task)
+                        && !consumer.has_demand_in(key.agent, &message.copy.queue)
+                });
             let ordinal = message.ordinal.unwrap_or(u64::MAX);
             let blocking_key = self.streams.find_blocking_message(services.store(), key, &message);
             if !may_overtake && (blocking_key.is_some() || omitted.has_earlier_offer(key, ordinal))
@@ -155,8 +159,15 @@ impl Inbox {
                 omitted.add_offer(key, ordinal, task);
                 return true;
             }
-            if !has_task_ended
-                && let Some(body) = read_body(services.store(), &message)
+            let body =
+                if has_task_ended { Ok(None) } else { try_read_body(services.store(), &message) };
+            let Ok(body) = body else {
+                self.pending_checks.add_message(now, key, &message);
+                has_pending_check = true;
+                omitted.add_offer(key, ordinal, task);
+                return true;
+            };
+            if let Some(body) = body
                 && let Some(mut received) = build_received_message(services, key, &message, body)
             {
                 if let Some(notice) = renewed_notice {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use zoweave_client::types::limits::MAX_BATCH_ITEMS;
-use zoweave_client::types::{ApiError, PollRequest, PollResponse, ReceivedMessage};
+use zoweave_client::types::{ApiError, ErrorCode, PollRequest, PollResponse, ReceivedMessage};
 use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::{Instant, Name};
@@ -12,7 +12,7 @@ use zoweave_runtime::RequestId;
 use super::Inbox;
 use super::claims::is_claim_budget_exhausted;
 use super::consumers::{OpenPoll, Subscription};
-use super::tables::Lease;
+use super::tables::{InboxMessage, Lease, State, UNFINISHED};
 use crate::messaging::services::Services;
 
 impl Inbox {
@@ -29,6 +29,13 @@ impl Inbox {
             && consumer.is_some_and(|consumer| consumer.cursor == poll.cursor);
         self.update_subscription(services, &poll)?;
         self.answer_poll(services, name, Vec::new());
+        if poll.close {
+            self.close_consumer(services, name)?;
+            let response =
+                PollResponse { messages: Vec::new(), cursor: build_cursor(services, request) };
+            services.context.io.reply(request, response.into());
+            return Ok(());
+        }
         if poll.max_in_flight == 0 {
             self.release_unseen_claims(services, name, None);
         }
@@ -38,6 +45,7 @@ impl Inbox {
         let consumer = self.consumers.open_poll(name, open_poll);
         consumer.is_pipelined =
             consumer.last_settlement.is_some_and(|call| self.settlements.get(call).is_some());
+        let is_duration_changed = consumer.lease.duration_ms != poll.lease_ms;
         consumer.lease = Lease {
             duration_ms: poll.lease_ms,
             redeliver: poll.redeliver,
@@ -48,6 +56,51 @@ impl Inbox {
         if !has_latest_cursor {
             consumer.repeat_offers();
         }
+        if is_duration_changed && consumer.needs_lease() {
+            self.store_lease_duration(services, name);
+        }
+        Ok(())
+    }
+
+    /// Copies the lease's duration to the consumer's rows, from which the next start reads it.
+    fn store_lease_duration(&mut self, services: &mut Services, name: &Name) {
+        let Some(consumer) = self.consumers.get_mut(name) else { return };
+        let (store, duration_ms) = (services.store_mut(), consumer.lease.duration_ms);
+        for claim in consumer.claims.values() {
+            if let Some(mut message) = store.get(&UNFINISHED, &claim.key)
+                && let State::Claimed { lease, .. } = &mut message.state
+            {
+                lease.duration_ms = duration_ms;
+                store.put(&UNFINISHED, &claim.key, &message);
+            }
+        }
+        for stream in &consumer.tasks {
+            self.task_routes.set_lease_duration(store, *stream, duration_ms);
+        }
+        consumer.lease_commit = services.context.io.request_sync();
+    }
+
+    /// Releases the claims and tasks of the subscribed agents, including those that cannot be offered now.
+    fn close_consumer(&mut self, services: &mut Services, name: &Name) -> Result<(), ApiError> {
+        let Some(consumer) = self.consumers.get(name) else { return Ok(()) };
+        if consumer.open_settlement_count > 0 {
+            let message = format!("consumer {name} cannot close during a settlement call");
+            return Err(ApiError::new(ErrorCode::Unavailable, message));
+        }
+        let keys = consumer.claims.values().map(|claim| claim.key);
+        let keys: Vec<_> = keys.filter(|key| consumer.covers(key.agent)).collect();
+        let mut streams = consumer.tasks.clone();
+        streams.retain(|stream| consumer.covers(stream.agent));
+        for key in keys {
+            if let Some(mut message) =
+                self.get_unfinished(services.store(), key).filter(InboxMessage::is_claimed)
+            {
+                self.return_to_stream(services, key, &mut message, State::Queued);
+            }
+        }
+        // The updates of a released request stay reserved for its next owner.
+        streams.retain(|stream| self.task_routes.is_owned(*stream));
+        streams.into_iter().for_each(|stream| self.release_task(services, stream));
         Ok(())
     }
 
@@ -59,6 +112,7 @@ impl Inbox {
     }
 
     pub(super) fn serve_consumers(&mut self, services: &mut Services) {
+        self.consumers.lease_clock.advance(services.context.io);
         let names = self.consumers.take_scheduled(services.now().monotonic);
         // No consumer claims ahead what another could take now.
         names.iter().for_each(|name| self.claim_messages(services, name));
@@ -127,6 +181,7 @@ impl Inbox {
         if reassign_at.take_if(|time| *time <= now).is_some() {
             self.release_stalled_claims(services, name);
         }
+        self.consumers.update_lease(name, now);
         if let Some(consumer) = self.consumers.get(name) {
             let deadline = if has_more_work { now } else { consumer.compute_deadline(now) };
             let release_at = consumer.release_at.filter(|_| consumer.poll.is_some());
@@ -157,14 +212,19 @@ impl Inbox {
         let Some(request) = self.consumers.close_poll(name, services.now().monotonic) else {
             return;
         };
-        let cursor = format!("{}-{}", services.context.process_id, request.0);
+        let (cursor, mut is_lease_durable) = (build_cursor(services, request), true);
         if let Some(consumer) = self.consumers.get_mut(name) {
+            is_lease_durable = services.context.io.is_durable(consumer.lease_commit);
             consumer.cursor = Some(cursor.clone());
         }
         let reply = PollResponse { messages, cursor }.into();
-        if mutation::is_removed(Rule::HubConfirmsClaim) {
+        if !is_lease_durable || mutation::is_removed(Rule::HubConfirmsClaim) {
             return services.context.io.reply(request, reply);
         }
         services.context.io.reply_early(request, reply);
     }
+}
+
+fn build_cursor(services: &Services, request: RequestId) -> String {
+    format!("{}-{}", services.context.process_id, request.0)
 }

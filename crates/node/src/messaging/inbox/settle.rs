@@ -14,9 +14,10 @@ use zoweave_protocol::{AgentId, FailureReason, Name, SendId, StateVersion};
 use zoweave_runtime::RequestId;
 use zoweave_runtime::scheduling::{Backoff, Waiters};
 
-use super::tables::{FINISHED, InboxKey, State};
+use super::tables::{FINISHED, InboxKey, InboxMessage, State};
 use super::{Inbox, queue_outcome};
 use crate::messaging::services::Services;
+use crate::messaging::tasks::record_attempt;
 
 /// How long a call waits for the hub. It covers a rotation or a quick restart of the hub.
 pub(super) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -43,6 +44,7 @@ struct CallPart {
 impl Inbox {
     pub(super) fn answer_timed_out_settlements(&mut self, services: &mut Services) {
         while let Some((request, call)) = self.settlements.pop_due(services.now().monotonic) {
+            self.consumers.close_settlement(&call.consumer);
             services.context.io.reply(request, call.statuses.into());
         }
     }
@@ -55,8 +57,7 @@ impl Inbox {
         SettleRequest { consumer, messages }: SettleRequest,
     ) {
         let now = services.now().monotonic;
-        if let Some(consumer) = self.consumers.get_mut(&consumer) {
-            consumer.renew_lease(now);
+        if let Some(consumer) = self.consumers.renew_lease(&consumer, now) {
             consumer.last_settlement = Some(request);
             consumer.is_pipelined |=
                 consumer.poll.as_ref().is_some_and(|poll| poll.max_in_flight > 0);
@@ -86,6 +87,9 @@ impl Inbox {
             return services.context.io.reply(request, statuses.into());
         }
         let agents: Vec<_> = unconfirmed_parts.keys().copied().collect();
+        if let Some(consumer) = self.consumers.get_mut(&consumer) {
+            consumer.open_settlement_count += 1;
+        }
         let call = SettlementCall { consumer, settlement, statuses, unconfirmed_parts };
         self.settlements.insert(request, agents.clone(), now + CONFIRMATION_TIMEOUT, call);
         agents.into_iter().for_each(|agent| self.advance_settlements(services, agent));
@@ -131,7 +135,9 @@ impl Inbox {
         }
         part.items.into_iter().for_each(|(index, _, status)| call.statuses[index] = status);
         if call.unconfirmed_parts.is_empty() {
-            let reply = self.settlements.remove(request)?.statuses.into();
+            let call = self.settlements.remove(request)?;
+            self.consumers.close_settlement(&call.consumer);
+            let reply = call.statuses.into();
             match skips_confirmation {
                 true => services.context.io.reply(request, reply),
                 false => services.context.io.reply_early(request, reply),
@@ -142,9 +148,9 @@ impl Inbox {
 
     /// Removes an idle consumer that has neither claims nor tasks, or whose lease has expired.
     pub(super) fn remove_if_dead(&mut self, services: &mut Services, name: &Name) {
-        let Some(consumer) = self.consumers.get_mut(name) else { return };
-        let needs_lease = !(consumer.claims.is_empty() && consumer.tasks.is_empty());
-        if needs_lease && !consumer.check_lease_expired(services.now().monotonic) {
+        let is_expired = self.consumers.update_lease(name, services.now().monotonic);
+        let Some(consumer) = self.consumers.get(name) else { return };
+        if consumer.needs_lease() && !is_expired {
             return;
         }
         for key in consumer.claims.values().map(|claim| claim.key).collect::<Vec<_>>() {
@@ -160,7 +166,7 @@ impl Inbox {
 
     fn end_expired_claim(&mut self, services: &mut Services, key: InboxKey) {
         let Some(mut message) = self.get_unfinished(services.store(), key) else { return };
-        let State::Claimed { lease, .. } = message.state else { return };
+        let State::Claimed { lease, consumer } = message.state.clone() else { return };
         if !lease.redeliver {
             return self.move_to_dead_letters(
                 services,
@@ -183,8 +189,31 @@ impl Inbox {
         let backoff = message.failed_attempt_count.checked_sub(1).map(Backoff::from_failure_count);
         let delay = backoff.map(|backoff| backoff.compute_delay(min_delay..=max_delay));
         message.failed_attempt_count += 1;
+        if let Some(task) = message.task_context.filter(|_| !message.is_task_update()) {
+            record_attempt(
+                services.store_mut(),
+                (key.agent, task.id),
+                message.failed_attempt_count,
+                &consumer,
+            );
+        }
         let deadline = services.now().monotonic + delay.unwrap_or_default();
         self.delay_message(services, key, &mut message, deadline);
+    }
+
+    pub(super) fn acknowledge_message(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        message: InboxMessage,
+    ) {
+        // The sender's outcome for a dead letter is final.
+        if message.dead_letter_reason.is_none() {
+            let claim =
+                services.build_claim(key.agent, key.sender, key.id, message.copy.expires_at);
+            services.identity.report_delivery(services.context, key.agent, claim);
+        }
+        self.finish_message(services, key, message, Ok(()))
     }
 
     fn settle_message(
@@ -205,19 +234,7 @@ impl Inbox {
             consumer.record_settlement(position, services.now().monotonic);
         }
         match settlement {
-            Settlement::Acknowledge => {
-                // The sender's outcome for a dead letter is final.
-                if message.dead_letter_reason.is_none() {
-                    let claim = services.build_claim(
-                        key.agent,
-                        key.sender,
-                        key.id,
-                        message.copy.expires_at,
-                    );
-                    services.identity.report_delivery(services.context, key.agent, claim);
-                }
-                self.finish_message(services, key, message, Ok(()))
-            }
+            Settlement::Acknowledge => self.acknowledge_message(services, key, message),
             Settlement::Release => {
                 self.return_to_stream(services, key, &mut message, State::Queued)
             }

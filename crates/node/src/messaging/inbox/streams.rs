@@ -4,7 +4,7 @@
 //! is released. Three rules keep the order, whatever ends or releases the messages between two others:
 //!
 //! 1. Only a stream's first unclaimed message is ready.
-//! 2. An offer waits while an earlier message is an unseen or a released claim.
+//! 2. An offer waits while an earlier message is a released claim, or a claim that may be unseen.
 //! 3. A message that returns to its stream releases the later unseen claims.
 //!
 //! Each key of the sender has its own streams. A message whose key is revoked therefore blocks only
@@ -33,12 +33,16 @@ struct StreamKey {
     sender_sequence_number: Option<u32>,
 }
 
-/// Both maps are by ordinal, and at least one has an entry.
+/// All maps are by ordinal, and at least one has an entry.
 #[derive(Default)]
 struct Stream {
     unclaimed: BTreeMap<u64, MessageId>,
     /// The claims that this process made and has put in no response.
     unseen: BTreeMap<u64, MessageId>,
+    /// The claims of an earlier process that this one has put in no response. They may be unseen.
+    loaded: BTreeMap<u64, MessageId>,
+    /// The updates that have left the stream for their owner. Only tasks' messages overtake them.
+    reserved: BTreeMap<u64, MessageId>,
     /// The key of the first unclaimed message in [`Inbox::ready`], if it is ready.
     turn: Option<u64>,
 }
@@ -58,12 +62,20 @@ impl Streams {
         }
     }
 
+    pub fn add_loaded_claim(&mut self, key: InboxKey, message: &InboxMessage) {
+        if let Some(ordinal) = message.ordinal.filter(|_| message.is_claimed()) {
+            self.0.entry(StreamKey::new(key, message)).or_default().loaded.insert(ordinal, key.id);
+        }
+    }
+
     pub fn remove_unseen_claim(
         &mut self,
         key: InboxKey,
         message: &InboxMessage,
     ) -> Option<MessageId> {
-        self.remove_entry(key, message, |stream, ordinal| stream.unseen.remove(&ordinal))
+        self.remove_entry(key, message, |stream, ordinal| {
+            stream.unseen.remove(&ordinal).or(stream.loaded.remove(&ordinal))
+        })
     }
 
     pub fn is_unseen_claim(&self, key: InboxKey, message: &InboxMessage) -> bool {
@@ -77,6 +89,13 @@ impl Streams {
             .is_some_and(|first| Some(*first) < message.ordinal)
     }
 
+    pub fn has_earlier_reserved(&self, key: InboxKey, message: &InboxMessage) -> bool {
+        let stream = self.0.get(&StreamKey::new(key, message));
+        stream
+            .and_then(|stream| stream.reserved.keys().next())
+            .is_some_and(|first| Some(*first) < message.ordinal)
+    }
+
     /// Returns the earlier message for which the offer of a claim must wait.
     pub fn find_blocking_message(
         &self,
@@ -85,14 +104,22 @@ impl Streams {
         message: &InboxMessage,
     ) -> Option<InboxKey> {
         let stream = self.0.get(&StreamKey::new(key, message))?;
-        let [unseen, unclaimed] = [&stream.unseen, &stream.unclaimed].map(|messages| {
-            let (_, id) = messages.range(..message.ordinal.unwrap_or(u64::MAX)).next()?;
-            Some(key.with_id(*id))
+        let maps = [&stream.unseen, &stream.loaded, &stream.unclaimed];
+        let [mut unseen, mut loaded, mut unclaimed] = maps.map(|messages| {
+            messages.range(..message.ordinal.unwrap_or(u64::MAX)).map(|(_, id)| key.with_id(*id))
         });
+        // A later copy can have moved a claim to another stream.
+        let is_in_stream = |earlier: &_| {
+            store.get(&UNFINISHED, earlier).is_some_and(|row| {
+                row.is_claimed() && StreamKey::new(key, &row) == StreamKey::new(key, message)
+            })
+        };
         // Only a task's update is claimed before an earlier message, which it has then overtaken.
         let is_released =
             |key: &_| store.get(&UNFINISHED, key).is_some_and(|row| row.position.is_some());
-        unseen.or_else(|| unclaimed.filter(is_released))
+        (unseen.next())
+            .or_else(|| unclaimed.next().filter(is_released))
+            .or_else(|| loaded.find(is_in_stream))
     }
 
     /// Returns the stream's first unseen claim that does not precede `message`.
@@ -113,7 +140,8 @@ impl Streams {
             return None;
         };
         let result = remove(entry.get_mut(), ordinal);
-        if entry.get().unclaimed.is_empty() && entry.get().unseen.is_empty() {
+        let Stream { unclaimed, unseen, loaded, reserved, .. } = entry.get();
+        if [unclaimed, unseen, loaded, reserved].into_iter().all(BTreeMap::is_empty) {
             entry.swap_remove();
         }
         result
@@ -142,8 +170,12 @@ impl Inbox {
     }
 
     pub(super) fn add_to_stream(&mut self, key: InboxKey, message: &InboxMessage) {
-        let Some(ordinal) = message.ordinal.filter(|_| message.blocks_successors()) else { return };
+        let Some(ordinal) = message.ordinal.filter(|_| !message.is_claimed()) else { return };
         let stream = self.streams.0.entry(StreamKey::new(key, message)).or_default();
+        if !message.blocks_successors() {
+            stream.reserved.insert(ordinal, key.id);
+            return;
+        }
         stream.unclaimed.insert(ordinal, key.id);
         if stream.unclaimed.keys().next() == Some(&ordinal) {
             self.set_first_message(key, message, ordinal);
@@ -156,8 +188,13 @@ impl Inbox {
         key: InboxKey,
         message: &InboxMessage,
     ) {
-        if !message.blocks_successors() {
+        if message.is_claimed() {
             return;
+        }
+        if !message.blocks_successors() {
+            self.streams
+                .remove_entry(key, message, |stream, ordinal| stream.reserved.remove(&ordinal));
+            return self.handle_finished_lookup(key.sender);
         }
         if message.position.is_some() {
             self.consumers.schedule_claimants(key.agent);

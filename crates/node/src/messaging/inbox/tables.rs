@@ -11,7 +11,7 @@ use zoweave_protocol::{
     AgentId, Failure, FailureReason, HubId, MessageId, Name, SendId, TaskId, TaskState, Timestamp,
     Tip,
 };
-use zoweave_runtime::store::Key;
+use zoweave_runtime::store::{Key, StoreError};
 use zoweave_runtime::{Store, Table};
 
 use super::send_comparison::RecordedSend;
@@ -175,6 +175,8 @@ pub(super) struct FinishedMessage {
     pub is_extended: bool,
     /// Names the message for which its successors must wait.
     pub link: Link,
+    /// The message has failed after this side's application ended its task.
+    pub follows_task_end: bool,
     /// The hub whose account is charged.
     pub sender_hub: HubId,
 }
@@ -316,7 +318,18 @@ impl InboxMessage {
     }
 }
 
-/// Returns `None` for a damaged body, which must not stop the node.
+/// Returns `None` for an unreadable body, so no outcome may depend on it.
 pub(super) fn read_body(store: &Store, message: &InboxMessage) -> Option<StoredBody> {
-    store.get_deferred(&BODIES, &message.body_number)?.load().ok()
+    try_read_body(store, message).ok()?
+}
+
+/// Returns `None` for a damaged body, and an error if a later read may succeed.
+pub(super) fn try_read_body(
+    store: &Store,
+    message: &InboxMessage,
+) -> Result<Option<StoredBody>, StoreError> {
+    match store.get_deferred(&BODIES, &message.body_number).map(|value| value.load()).transpose() {
+        Err(StoreError::Corrupt { .. }) => Ok(None),
+        result => result,
+    }
 }

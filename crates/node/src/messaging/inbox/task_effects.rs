@@ -6,42 +6,68 @@
 //! | A cancellation | On arrival, or with its request's claim, which it prevents |
 //! | The worker's update | Once all earlier messages of its stream have arrived |
 
+use std::task::Poll;
+use std::time::Duration;
+
 use zoweave_client::types::TaskRole;
 use zoweave_protocol::content::TaskPart;
-use zoweave_protocol::{FailureReason, TaskState};
+use zoweave_protocol::settings::MAX_MESSAGE_TTL;
+use zoweave_protocol::{FailureReason, Name, TaskState};
 
 use super::Inbox;
-use super::tables::{InboxKey, InboxMessage, read_body};
+use super::tables::{InboxKey, InboxMessage, try_read_body};
 use crate::messaging::services::Services;
 use crate::messaging::tasks::Task;
 
 impl Inbox {
+    /// Returns the `reply_queue` if `message` is a task's request, or `Pending` if its claim must wait.
+    pub(super) fn prepare_request(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        message: &InboxMessage,
+    ) -> Poll<Option<Name>> {
+        if message.copy.task.is_none_or(|part| part.is_update()) {
+            return Poll::Ready(None);
+        }
+        if !self.mailbox_barriers.try_pass_barrier(services, key, message.copy.sender_hub) {
+            return Poll::Pending;
+        }
+        try_read_body(services.store(), message).map_or(Poll::Pending, |body| {
+            Poll::Ready(body.and_then(|stored| stored.body.reply_queue))
+        })
+    }
+
     /// Applies a message that is being claimed, unless it has had its effect.
     pub(super) fn apply_claimed_message(
         &self,
         services: &mut Services,
         key: InboxKey,
         message: &mut InboxMessage,
+        reply_queue: Option<Name>,
     ) -> Result<(), FailureReason> {
         let Some(part) = message.copy.task else { return Ok(()) };
         match part {
             _ if message.task_context.is_some() => {}
             TaskPart::Request { deadline, requester_sequence_number, .. } => {
-                let body = read_body(services.store(), message);
+                // The requester's clock may have been ahead, but its timeout has started by now.
+                let timeout = (message.send.latest)
+                    .map(|send| Duration::from_millis(send.lifetime_ms).min(MAX_MESSAGE_TTL));
                 let agent_name = services.get_agent_name(key.agent);
                 let task = Task {
                     agent_name: agent_name.ok_or(FailureReason::UnknownRecipient)?,
                     role: TaskRole::Worker,
                     peer: key.sender,
                     peer_hub: Some(message.copy.sender_hub),
-                    peer_queue: body.and_then(|stored| stored.body.reply_queue),
+                    peer_queue: reply_queue,
                     peer_sequence_number: Some(requester_sequence_number),
                     state: TaskState::Submitted,
                     reason: None,
                     deadline,
                     queue: message.copy.queue.clone(),
                     last_message: None,
-                    run_time_deadline: None,
+                    run_time_deadline: timeout
+                        .map(|timeout| services.expiry_time().run_time + timeout),
                 };
                 let stream = key.to_task_stream(part);
                 let requested_at = message.send.latest.map(|send| send.accepted_at);
@@ -70,6 +96,10 @@ pub(super) fn apply_cancellation(
 ) {
     if message.is_cancellation() {
         apply_before_claim(services, key, message, TaskRole::Worker);
+        // A restore to before the cancellation must cause a recovery, which fails the request.
+        if message.task_context.is_none() && services.is_attached(key.agent) {
+            services.identity.request_confirmation(services.context, key.agent);
+        }
     }
 }
 
@@ -87,10 +117,21 @@ pub(super) fn is_obsolete(services: &Services, key: InboxKey, message: &InboxMes
     let Some(context) = message.task_context else { return false };
     services.tasks.get_ended_task(services.store(), (key.agent, context.id)).is_some_and(|task| {
         let is_ended_by_peer = match task.role {
-            TaskRole::Requester => task.state != TaskState::Canceled,
+            // Only the worker's cancellation is kept as the last message.
+            TaskRole::Requester => task.state != TaskState::Canceled || task.last_message.is_some(),
             TaskRole::Worker => message.is_cancellation(),
         };
         !is_ended_by_peer || task.node_failure_reason().is_some()
+    })
+}
+
+/// Returns whether an application, and not this node, has ended the task of the message with `part`.
+pub(super) fn is_ended_by_application(services: &Services, key: InboxKey, part: TaskPart) -> bool {
+    let task = services.tasks.get_ended_task(services.store(), key.to_task_stream(part).key());
+    task.is_some_and(|task| {
+        let reuses_id =
+            matches!(part, TaskPart::Request { deadline, .. } if deadline != task.deadline);
+        task.peer == key.sender && task.node_failure_reason().is_none() && !reuses_id
     })
 }
 

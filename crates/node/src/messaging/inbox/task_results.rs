@@ -1,39 +1,49 @@
 //! Keeps each task's result or open question readable after its message is finished, for a requester
 //! that restarts. Beyond their quota, those with the earliest deadline are evicted.
 
-use zoweave_client::types::{ReceivedMessage, TaskDetails};
+use zoweave_client::types::{ApiError, ErrorCode, ReceivedMessage, TaskDetails};
 use zoweave_protocol::MessageId;
 use zoweave_runtime::Store;
 use zoweave_runtime::scheduling::{Cost, Job};
+use zoweave_runtime::store::StoreError;
 
 use super::Inbox;
-use super::accounts::build_results_account;
+use super::accounts::{build_results_account, exceeds_results_quota};
 use super::offers::build_received_message;
 use super::tables::{
     BODIES, DEAD_LETTERS, InboxKey, InboxMessage, ResultKey, TASK_RESULT_EXPIRY, TASK_RESULTS,
-    TaskStream, read_body,
+    TaskStream, try_read_body,
 };
 use crate::messaging::services::Services;
 use crate::messaging::tasks::{self, Task, TaskKey};
 
 impl Inbox {
-    pub fn describe_task(&self, services: &Services, key: TaskKey, task: &Task) -> TaskDetails {
+    pub fn describe_task(
+        &self,
+        services: &Services,
+        key: TaskKey,
+        task: &Task,
+    ) -> Result<Box<TaskDetails>, ApiError> {
         let stream = TaskStream::new(key, task.peer);
         let message =
             task.last_message.and_then(|id| self.read_task_message(services, stream, task, id));
+        let message = message.transpose().map_err(|error| {
+            let message = format!("cannot read the last message of task {}: {error}", key.1);
+            ApiError::new(ErrorCode::Unavailable, message)
+        })?;
         let (result, question) =
             if task.state.is_terminal() { (message, None) } else { (None, message) };
         let unread_count = self.task_routes.count_unclaimed(stream);
         let claimed_count = self.task_routes.iter_claimed(stream).count();
         let has_owner = self.task_routes.is_owned(stream);
-        TaskDetails {
+        Ok(Box::new(TaskDetails {
             info: task.to_info(key.1),
             result,
             question,
             unread_count,
             claimed_count,
             has_owner,
-        }
+        }))
     }
 
     /// Deletes the body of a finished message, unless its task refers to it.
@@ -64,7 +74,7 @@ impl Inbox {
             delete_result(&mut io.store, key);
         }
         while !self.result_expiry.is_empty()
-            && io.store.check_admission(&build_results_account(), 0).is_err()
+            && exceeds_results_quota(&io.store)
             && io.budget.try_charge(Job("result eviction"), Cost::of_rows(16))
             && let Some(key) = self.result_expiry.pop_first(&mut io.store)
         {
@@ -78,7 +88,7 @@ impl Inbox {
         stream: TaskStream,
         task: &Task,
         id: MessageId,
-    ) -> Option<ReceivedMessage> {
+    ) -> Option<Result<ReceivedMessage, StoreError>> {
         let (store, key) = (services.store(), stream.to_message_key(id));
         let (_, task_id) = stream.key();
         // Both the message's id and the task's can have been used before.
@@ -92,7 +102,8 @@ impl Inbox {
                 let rows = store.scan_prefix(&DEAD_LETTERS, &key, usize::MAX).into_iter();
                 rows.map(|(_, dead_letter)| dead_letter.message).find(belongs_to_task)
             })?;
-        build_received_message(services, key, &message, read_body(store, &message)?)
+        let body = try_read_body(store, &message).transpose()?;
+        body.map(|body| build_received_message(services, key, &message, body)).transpose()
     }
 }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use zoweave_client::types::limits::MAX_BATCH_ITEMS;
-use zoweave_client::types::{ApiError, TaskRole};
+use zoweave_client::types::{ApiError, ErrorCode, TaskRole};
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::{FailureReason, MessageId, Name};
 use zoweave_runtime::Store;
@@ -17,6 +17,7 @@ use super::Inbox;
 use super::claims::try_charge_claim;
 use super::tables::{InboxKey, InboxMessage, Lease, State, TASK_OWNERS, TaskOwner, TaskStream};
 use crate::messaging::services::Services;
+use crate::messaging::tasks::record_attempt;
 
 /// A cancellation is its task's last message, and counts even while earlier ones are missing.
 const CANCELLATION_ORDINAL: u64 = u64::MAX;
@@ -30,6 +31,8 @@ pub(super) struct TaskRoutes {
     owners: HashMap<TaskStream, Option<TaskOwner>>,
     /// The unfinished updates that have an ordinal.
     updates: BTreeMap<UpdateKey, UpdateStatus>,
+    /// The unfinished requests that have opened their task.
+    requests: HashMap<TaskStream, MessageId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,6 +54,15 @@ impl TaskRoutes {
     pub fn remove_update(&mut self, key: InboxKey, message: &InboxMessage) {
         if let Some(update_key) = build_update_key(key, message) {
             self.updates.remove(&update_key);
+        } else if let Some(stream) = get_opened_task(key, message) {
+            self.requests.swap_remove(&stream);
+        }
+    }
+
+    pub fn set_lease_duration(&mut self, store: &mut Store, stream: TaskStream, duration_ms: u64) {
+        if let Some(Some(owner)) = self.owners.get_mut(&stream) {
+            owner.lease.duration_ms = duration_ms;
+            store.put(&TASK_OWNERS, &stream, &Some(owner.clone()));
         }
     }
 
@@ -84,6 +96,7 @@ impl Inbox {
         consumer: Name,
     ) -> Result<(), ApiError> {
         let lease = self.consumers.register_consumer(&consumer, services.now().monotonic)?;
+        self.acknowledge_transferred_request(services, stream, &consumer)?;
         // The new owner would otherwise get these updates after later ones, or never.
         for key in self.task_routes.iter_claimed(stream).collect::<Vec<_>>() {
             if let Some(mut message) = self.get_unfinished(services.store(), key)
@@ -99,6 +112,35 @@ impl Inbox {
             Some(TaskOwner { consumer, lease, may_overtake: true }),
         );
         self.release_ended_task(services, stream);
+        Ok(())
+    }
+
+    /// The new owner continues what the request has started, so the former owner's death must neither
+    /// fail the request nor start its handler again.
+    fn acknowledge_transferred_request(
+        &mut self,
+        services: &mut Services,
+        stream: TaskStream,
+        new_owner: &Name,
+    ) -> Result<(), ApiError> {
+        let Some(&id) = self.task_routes.requests.get(&stream) else { return Ok(()) };
+        let key = stream.to_message_key(id);
+        let Some(message) = self.get_unfinished(services.store(), key) else { return Ok(()) };
+        let has_former_owner = match &message.state {
+            State::Claimed { consumer, .. } if consumer == new_owner => false,
+            State::Claimed { .. } if !self.streams.is_unseen_claim(key, &message) => true,
+            _ => message.failed_attempt_count > 0,
+        };
+        if has_former_owner {
+            // Until the hub's verdict, the claim may be one that a restore has brought back.
+            if !services.is_attached(key.agent) {
+                services.identity.prioritize_attach(key.agent);
+                let message = format!("agent {} is not attached to its hub", key.agent);
+                return Err(ApiError::new(ErrorCode::Unavailable, message));
+            }
+            self.acknowledge_message(services, key, message);
+            services.identity.request_confirmation(services.context, key.agent);
+        }
         Ok(())
     }
 
@@ -119,6 +161,9 @@ impl Inbox {
     }
 
     pub(super) fn index_task_update(&mut self, key: InboxKey, message: &InboxMessage) {
+        self.task_routes
+            .requests
+            .extend(get_opened_task(key, message).map(|stream| (stream, key.id)));
         let Some(update_key @ (stream, ..)) = build_update_key(key, message) else { return };
         let status = match message.state {
             State::Claimed { .. } => UpdateStatus::Claimed,
@@ -146,11 +191,14 @@ impl Inbox {
         message: &mut InboxMessage,
         consumer: &Name,
     ) -> bool {
-        let owner = build_update_key(key, message)
-            .and_then(|(stream, ..)| self.task_routes.owners.get(&stream));
-        let has_left_stream = match owner {
+        let Some((stream, ..)) = build_update_key(key, message) else { return false };
+        let follows_reserved_update = (self.task_routes.iter_unclaimed(stream).next())
+            .is_some_and(|(first, status)| first != key && status == UpdateStatus::AwaitingOwner);
+        let has_left_stream = match self.task_routes.owners.get(&stream) {
             None => return false,
-            Some(Some(owner)) if owner.consumer == *consumer => return false,
+            Some(Some(owner)) if owner.consumer == *consumer && !follows_reserved_update => {
+                return false;
+            }
             // If an owner without the request dies, `consumer` gets the update, before any later message.
             Some(owner) => owner.as_ref().is_none_or(|owner| owner.may_overtake),
         };
@@ -175,6 +223,14 @@ impl Inbox {
         let is_worker = message.task_context.is_some_and(|task| task.role == TaskRole::Worker);
         let Some(part) = message.copy.task.filter(|_| is_worker) else { return };
         let stream = key.to_task_stream(part);
+        if !part.is_update() && message.failed_attempt_count > 0 {
+            record_attempt(
+                services.store_mut(),
+                stream.key(),
+                message.failed_attempt_count.saturating_add(1),
+                consumer,
+            );
+        }
         if self.task_routes.get_owner(stream).is_some() {
             return;
         }
@@ -231,7 +287,9 @@ impl Inbox {
                 && let Some(mut message) = self.get_unfinished(services.store(), key)
             {
                 // Later messages have passed the cancellation, and no handler is left to cancel.
-                if message.is_cancellation() && !message.blocks_successors() {
+                let is_result =
+                    (message.task_context).is_some_and(|task| task.role == TaskRole::Requester);
+                if message.is_cancellation() && !is_result && !message.blocks_successors() {
                     self.fail_message(services, key, message, FailureReason::TaskEnded);
                 } else {
                     self.return_to_stream(services, key, &mut message, State::Queued);
@@ -250,7 +308,7 @@ impl Inbox {
     ) {
         let Some(consumer) = self.consumers.get_mut(name) else { return };
         // A closing consumer would get each update again that it releases.
-        if !consumer.lease.owns_tasks && consumer.poll.is_some_and(|poll| poll.max_in_flight == 0) {
+        if consumer.is_closing() {
             if consumer.claims.is_empty() {
                 for stream in consumer.tasks.clone() {
                     self.release_task(services, stream);
@@ -290,7 +348,10 @@ impl Inbox {
             return None;
         }
         let message = self.get_unfinished(services.store(), key)?;
+        let role = services.tasks.get_open_role(stream.key());
         let is_claimable = match message.state {
+            // A worker's cancellation must not end the task before its earlier updates arrive.
+            _ if message.ordinal.is_none() && role == Some(TaskRole::Requester) => false,
             State::AwaitingOwner { .. } => true,
             State::AwaitingCopy | State::Delayed => false,
             // A consumer that can take the earlier messages gets the update after them.
@@ -319,6 +380,11 @@ fn build_update_key(key: InboxKey, message: &InboxMessage) -> Option<UpdateKey> 
     let part = message.copy.task.filter(|part| part.is_update())?;
     let ordinal = if message.is_cancellation() { CANCELLATION_ORDINAL } else { message.ordinal? };
     Some((key.to_task_stream(part), ordinal, key.id))
+}
+
+fn get_opened_task(key: InboxKey, message: &InboxMessage) -> Option<TaskStream> {
+    let part = message.copy.task.filter(|part| !part.is_update() && message.task_context.is_some());
+    part.map(|part| key.to_task_stream(part))
 }
 
 fn build_range(stream: TaskStream, min_ordinal: u64) -> RangeInclusive<UpdateKey> {

@@ -20,7 +20,7 @@ impl Outbox {
         &mut self,
         services: &mut Services,
         header: &EnvelopeHeader,
-        ReceiptContent { disposition, send_id, .. }: ReceiptContent,
+        ReceiptContent { disposition, send_id, follows_task_end, .. }: ReceiptContent,
     ) {
         let Some((key, message)) = find_answered_message(services, header) else { return };
         let (agent, id) = key;
@@ -41,7 +41,11 @@ impl Outbox {
                     failure.may_have_been_processed |= message.is_expiry_lowered;
                 }
                 stream.record_progress(services.now().monotonic, &mut self.receipt_time);
-                self.finish_message(services, key, &message, result);
+                if follows_task_end {
+                    self.record_outcome(services, key, &message, result);
+                } else {
+                    self.finish_message(services, key, &message, result);
+                }
             }
             Disposition::Queued | Disposition::Claimed => {}
             // In both remaining cases, a copy that is still to be transmitted serves as the resend.

@@ -214,9 +214,24 @@ impl Outbox {
         message: &PendingMessage,
         result: Result<(), Failure>,
     ) {
+        if let Some(failure) = self.record_outcome(services, key, message, result)
+            && let Some((task_key, part)) = message.compute_task_key(key).zip(message.task)
+        {
+            services.tasks.handle_send_failure(services.context, task_key, part, failure.reason);
+        }
+    }
+
+    /// Finishes a message without changing its task, and returns its failure.
+    fn record_outcome(
+        &mut self,
+        services: &mut Services,
+        key: OutboxKey,
+        message: &PendingMessage,
+        result: Result<(), Failure>,
+    ) -> Option<Failure> {
         let (agent, id) = key;
         let stream_key = message.build_stream_key(agent);
-        let Some(stream) = self.streams.get_mut(&stream_key) else { return };
+        let stream = self.streams.get_mut(&stream_key)?;
         stream.remove(services.store_mut(), key, message);
         if stream.head.is_none() {
             self.streams.remove(&stream_key);
@@ -227,7 +242,6 @@ impl Outbox {
         let now = services.now();
         self.congestion.finish_message(now.monotonic, message.recipient, message.size_bytes);
 
-        let task_key = message.compute_task_key(key);
         let result = if self.is_cut_off(message) { Err(EXPIRED) } else { result };
         let finished = message.to_finished(key, result, services.expiry_time());
         services.store_mut().charge_account(&build_outcome_account(), 0);
@@ -239,9 +253,7 @@ impl Outbox {
             self.notify_waiters(services.context, key, &outcome);
             services.context.publish(EventData::Outcome(outcome));
         }
-        if let (Some((task_key, part)), Err(failure)) = (task_key.zip(message.task), result) {
-            services.tasks.handle_send_failure(services.context, task_key, part, failure.reason);
-        }
+        result.err()
     }
 }
 

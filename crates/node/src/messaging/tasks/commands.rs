@@ -12,6 +12,7 @@ use zoweave_protocol::{FailureReason, Instant, Name, TaskId, TaskState};
 use zoweave_runtime::RequestId;
 use zoweave_runtime::scheduling::Waiters;
 
+use super::attempts::check_attempt;
 use super::confirmations::{check_confirmable, hold_reply, release_replies, require_confirmation};
 use super::submissions::apply_submissions;
 use super::{MAX_OPEN_TASK_COUNT, TASKS, Task, TaskKey, may_set_state};
@@ -74,14 +75,14 @@ impl TaskCommands {
                 Ok((key, task)) if !task.state.is_terminal() && !wait.is_zero() => {
                     return self.waiters.insert(request, vec![key], now + wait, key);
                 }
-                result => result
-                    .map(|(key, task)| Box::new(inbox.describe_task(services, key, &task)))
-                    .into(),
+                result => {
+                    result.and_then(|(key, task)| inbox.describe_task(services, key, &task)).into()
+                }
             },
             TasksCommand::SetOwner { agent, task: id, consumer } => {
                 let details = find_task(services, &agent, id).and_then(|(key, task)| {
                     inbox.transfer_task(services, TaskStream::new(key, task.peer), consumer)?;
-                    Ok(Box::new(inbox.describe_task(services, key, &task)))
+                    inbox.describe_task(services, key, &task)
                 });
                 details.into()
             }
@@ -127,7 +128,7 @@ impl TaskCommands {
     /// Answers the requests that wait for a task, and releases the owners of ended tasks.
     pub fn handle_ended_tasks(&mut self, services: &mut Services, inbox: &mut Inbox) {
         let reply = |services: &mut Services, inbox: &Inbox, request, key, task: &Task| {
-            let details = Box::new(inbox.describe_task(services, key, task));
+            let details = inbox.describe_task(services, key, task);
             services.context.io.reply(request, details.into());
         };
         for (key, task) in services.tasks.take_ended_tasks() {
@@ -269,6 +270,7 @@ pub(super) fn update_task(
         }
         return build_change(services, id, message);
     }
+    check_attempt(services.store(), key, request.attempt)?;
     check_update(services, key, &task, state)?;
     let message = outbox.submit_message(services, submission)?;
     services.tasks.apply_own_update(services.context, key, part);

@@ -4,6 +4,7 @@
 //! recovers sets its fence above every such number, so the task ends here too, even if the peer's
 //! backup never knew of it.
 
+mod attempts;
 mod commands;
 mod confirmations;
 pub mod migrations;
@@ -22,6 +23,8 @@ use zoweave_protocol::{
 use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::{Store, Table};
 
+use self::attempts::delete_attempts;
+pub(super) use self::attempts::record_attempt;
 pub(super) use self::commands::TaskCommands;
 use super::expiry::{ExpiryIndex, MAX_CHECK_INTERVAL};
 use crate::{Context, table_ids};
@@ -58,7 +61,7 @@ pub(super) struct Task {
     pub queue: Option<Name>,
     /// At the requester, the worker's result or unanswered question.
     pub last_message: Option<MessageId>,
-    /// At the requester, the run time at which the timeout has passed, even if `deadline` is too late.
+    /// The run time at which the timeout has passed, even if `deadline` is too late.
     pub run_time_deadline: Option<Timestamp>,
 }
 
@@ -93,6 +96,11 @@ fn is_fatal(sender_role: TaskRole, reason: FailureReason) -> bool {
     // A worker's update takes effect without a consumer, so nothing depends on what that does.
     sender_role == TaskRole::Requester
         || !matches!(reason, Expired | OutcomeUnknown | Rejected | TooManyAttempts)
+}
+
+fn delete_task(store: &mut Store, key: TaskKey) {
+    store.delete(&TASKS, &key);
+    delete_attempts(store, key);
 }
 
 pub(super) struct Tasks {
@@ -356,12 +364,12 @@ impl Tasks {
             return match [deadline, deadline + RETENTION].into_iter().find(|time| run_time < *time)
             {
                 Some(time) => self.expiry.insert(&mut context.io.store, time, key),
-                None => context.io.store.delete(&TASKS, &key),
+                None => delete_task(&mut context.io.store, key),
             };
         }
         let io = &mut context.io;
         if task.state.is_terminal() && task.deadline + RETENTION <= io.clock.steady_time() {
-            return io.store.delete(&TASKS, &key);
+            return delete_task(&mut io.store, key);
         }
         self.expiry.insert(
             &mut io.store,
@@ -375,6 +383,7 @@ impl Tasks {
         let store = &mut context.io.store;
         store.put(&TASKS, &key, &task);
         store.put(&OPEN_TASKS, &key, &());
+        delete_attempts(store, key);
         self.expiry.insert_urgent(store, task.run_time_deadline.unwrap_or(retained_until), key);
         self.by_deadline.insert((task.deadline, key));
         context.publish(EventData::Task(task.to_info(key.1)));

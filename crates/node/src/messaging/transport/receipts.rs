@@ -37,6 +37,8 @@ pub struct Receipt {
     pub recipient_sequence_number: u32,
     /// The receipt waits for the confirmation of a report that lists its message.
     pub needs_logged_claim: bool,
+    /// See [`ReceiptContent::follows_task_end`].
+    pub follows_task_end: bool,
     pub disposition: Disposition,
 }
 
@@ -59,7 +61,12 @@ impl Receipt {
                 disposition = Disposition::Finished(Ok(()));
             }
         }
-        ReceiptContent { sender_fence, disposition, send_id: self.send.map(|send| send.id) }
+        ReceiptContent {
+            sender_fence,
+            disposition,
+            send_id: self.send.map(|send| send.id),
+            follows_task_end: self.follows_task_end,
+        }
     }
 }
 

@@ -12,7 +12,7 @@ use super::*;
 pub(super) const LEASE: Duration = Duration::from_secs(5);
 
 /// Returns a simulation in which `count` numbered messages wait in bob's inbox.
-fn start_with_backlog(count: usize) -> (Simulation, Vec<MessageIndex>) {
+pub(super) fn start_with_backlog(count: usize) -> (Simulation, Vec<MessageIndex>) {
     let (mut simulation, alice, bob) = start_pair();
     simulation.set_consumer_mode(1, ConsumerMode::Idle);
     let messages = send_numbered(&mut simulation, &alice, &bob, count);

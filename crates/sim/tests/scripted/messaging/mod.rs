@@ -11,6 +11,7 @@ mod final_outcomes;
 mod flow_control;
 mod inbox_limits;
 mod inspection;
+mod leases;
 mod limited_disks;
 mod missing_predecessors;
 mod offline_senders;
@@ -22,6 +23,7 @@ mod restore;
 mod send_identity;
 mod sender_checks;
 mod task_consumers;
+mod task_outcomes;
 mod tasks;
 
 use std::cell::Cell;

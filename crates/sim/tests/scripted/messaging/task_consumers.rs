@@ -14,7 +14,7 @@ use super::tasks::{assert_task_ended, start_task, update_task};
 use super::*;
 
 /// Returns a simulation in which the requests "0", "1" and so on wait in bob's inbox.
-fn start_with_requests(count: usize) -> (Simulation, Agent, Agent, Vec<TaskId>) {
+pub(super) fn start_with_requests(count: usize) -> (Simulation, Agent, Agent, Vec<TaskId>) {
     let (mut simulation, alice, bob) = start_pair();
     simulation.set_consumer_mode(1, ConsumerMode::Idle);
     let tasks =
@@ -24,7 +24,7 @@ fn start_with_requests(count: usize) -> (Simulation, Agent, Agent, Vec<TaskId>) 
 }
 
 /// Sends an update, and lets it arrive.
-fn transmit_update(
+pub(super) fn transmit_update(
     simulation: &mut Simulation,
     agent: &Agent,
     task: TaskId,
@@ -36,7 +36,11 @@ fn transmit_update(
 }
 
 /// Returns the task's state, and the text of its result or question.
-fn read_task(simulation: &mut Simulation, agent: &Agent, task: TaskId) -> (TaskState, String) {
+pub(super) fn read_task(
+    simulation: &mut Simulation,
+    agent: &Agent,
+    task: TaskId,
+) -> (TaskState, String) {
     let details = simulation.get_task_details(agent, task, Duration::ZERO).unwrap();
     let message = details.result.xor(details.question);
     (details.info.state, message.iter().filter_map(|message| message.payload.as_text()).collect())

@@ -1,0 +1,31 @@
+# 5.2 A task that was canceled while its worker was down starts
+
+State: partly fixed
+
+## Found by
+
+An independent model that checked clients' requests under faults.
+
+## Symptom
+
+Requests were offered while their cancellations were still in the mailbox, or after a restore had lost them.
+
+## Cause
+
+The node claimed a request as soon as it arrived. A cancellation of an unclaimed request advanced no state version.
+
+## Fix
+
+After an attach, a sender's requests wait until the hub returns a `MailboxBarrier`, which follows that sender's stored mail. A cancellation's arrival advances the state version, so a restore that loses it causes a recovery.
+
+## Tests
+
+In `crates/sim/tests/scripted/messaging/task_outcomes.rs`: `task_whose_cancellation_waits_in_the_mailbox_is_not_offered`, `task_whose_cancellation_a_restore_loses_is_not_offered`.
+
+## Cost
+
+A new frame. In the first minute after an attach, each sender's first task waits for one round trip and for that sender's backlog.
+
+## Remaining
+
+A canceled task still starts if its cancellation waits behind a full inbox or over a minute of backlog, or has not reached the worker's hub (`cancellation_behind_a_full_inbox_prevents_the_offer`).
