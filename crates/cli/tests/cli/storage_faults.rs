@@ -234,9 +234,10 @@ async fn node_admits_no_more_concurrent_sends_than_it_can_drain() {
 async fn hub_acknowledges_no_envelope_whose_write_failed() {
     // The log alternates between a record and a marker, so one of two adjacent writes is a record.
     for (system_call, call_number) in [("pwrite64", 100), ("pwrite64", 101), ("fdatasync", 50)] {
-        let (mut federation, alice, bob) = TestFederation::start_with_agents(2).await;
+        let (mut federation, alice, bob) = TestFederation::start_with_agents(3).await;
         federation.nodes[1].process.stop().await.unwrap();
-        let [sending_hub, hub] = &mut federation.hubs[..] else { unreachable!() };
+        // The third hub confirms alice's transmissions once the second has failed.
+        let [sending_hub, hub, _] = &mut federation.hubs[..] else { unreachable!() };
         hub.process.stop().await.unwrap();
         let trace = format!("--trace={system_call}");
         let fault = format!("--inject={system_call}:error=EIO:when={call_number}");
