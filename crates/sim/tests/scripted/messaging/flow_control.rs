@@ -153,7 +153,10 @@ fn answers_to_receipts_accompany_later_frames() {
         simulation.run_for(SETTLE_TIME);
         assert_eq!(list_handled_payloads(&simulation, 1).len(), MESSAGE_COUNT);
         let answer_count = (MESSAGE_COUNT - 1) * 2 + hub_answer_count;
-        assert_eq!(frame_count.get(), MESSAGE_COUNT * 3 * PATH.len() + answer_count);
+        // An answer that reaches the sender's hub just after its receipt can share the next one's frame.
+        let max_count = MESSAGE_COUNT * 3 * PATH.len() + answer_count;
+        let expected_counts = max_count - MESSAGE_COUNT / 2..=max_count;
+        assert!(expected_counts.contains(&frame_count.get()), "frame_count={frame_count:?}");
     }
 }
 
