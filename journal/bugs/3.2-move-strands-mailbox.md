@@ -29,3 +29,9 @@ disagree about the latest move.
 
 One byte per transfer, and one read whenever a mailbox queue wakes. After a move, an online sender's message can arrive twice, and
 is deduplicated.
+
+## Failed attempts and wrong guesses
+
+The first version decided by the signed header whether a stored envelope's sender's later events are pushed ahead of it. The old hub
+then pushed them to the new hub, which closed the link on every attempt, and the new hub did not push them to its node. A random
+simulator run found it. `forwarded_mail_of_a_rotated_sender_closes_no_link_between_hubs` shows it.

@@ -186,12 +186,12 @@ impl Relay {
             };
             (end, turn_bytes) = (position + 1, turn_bytes + size_bytes);
             context.io.budget.charge(TRANSMISSION, Cost::of_rows(2) + Cost::of_bytes(size_bytes));
-            self.prepare_delivery(context, routes, link, &envelope.header);
             let EnvelopeSummary { sender_hub, recipient_hub, queue_tag, .. } = summary;
             let is_redirected = (sender_hub, recipient_hub)
                 != (envelope.header.sender_hub, envelope.header.recipient_hub);
             let redirect = is_redirected.then_some(Redirect { sender_hub, recipient_hub });
             let transfer = Transfer { queue_tag, redirect, ..Transfer::new(0, envelope) };
+            self.prepare_delivery(context, routes, link, &transfer.build_routing_header());
             self.transmitter.send_stored(
                 context.io.now.monotonic,
                 link,

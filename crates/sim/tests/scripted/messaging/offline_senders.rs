@@ -102,6 +102,35 @@ fn mailbox_follows_its_agent_through_several_moves() {
 }
 
 #[test]
+fn forwarded_mail_of_a_rotated_sender_closes_no_link_between_hubs() {
+    let (mut simulation, alice, bob) = start_pair_with(Options::default());
+    simulation.filter_frames(FrameAction::Drop, |_, receiver, frame| {
+        assert!(!matches!(frame, Frame::Error(_)), "{frame:?}");
+        let Frame::Relay(RelayFrame::Transfer(transfers)) = frame else { return false };
+        // The mailbox keeps the copies under the old key.
+        receiver == BOB_NODE || transfers[0].envelope.header.sender_tip.sequence_number > 0
+    });
+    let messages = fill_mailbox(&mut simulation, &alice, &bob);
+    simulation.start_host(ALICE_NODE);
+    simulation.run_for(2 * SETTLE_TIME);
+    simulation.rotate_agent(&alice, Default::default());
+    simulation.stop_host(ALICE_NODE, StopKind::Kill);
+    simulation.start_host(BOB_NODE);
+    simulation.run_for(2 * SETTLE_TIME);
+    let invitation = simulation.create_invitation(3).to_string();
+    let request = MoveRequest { invitation, without_old_hub: false };
+    let request = MoveAgentsRequest { agents: Vec::new(), all: true, request };
+    let command = IdentityCommand::Move { request, wait: FAULT_TIME };
+    simulation.call_node::<BatchResults<AgentInfo>>(1, command).remove(0).unwrap();
+    simulation.stop_host(BOB_NODE, StopKind::Graceful);
+    simulation.run_for(FAULT_TIME);
+
+    simulation.clear_frame_filter();
+    simulation.start_stopped_hosts();
+    messages.into_iter().for_each(|message| simulation.assert_delivered(message));
+}
+
+#[test]
 fn quota_of_the_next_hub_evicts_nothing_and_blocks_no_other_recipient() {
     let options = Options { hub_count: 2, node_hubs: vec![0, 1, 1], ..Options::default() };
     let (mut simulation, alice, bob) = start_pair_with(options);
