@@ -20,8 +20,12 @@ A missing row counted as proof that the queue was never read.
 
 ## Tests
 
-In `crates/sim/tests/scripted/messaging/task_outcomes.rs`: `restored_node_takes_no_queue_as_unused`.
+In `crates/sim/tests/scripted/messaging/task_outcomes.rs`: `restored_node_takes_no_queue_as_unused`. The migration has no test.
 
 ## Cost
 
 There, a task for the wrong queue waits until its deadline.
+
+## Failed attempts and wrong guesses
+
+The first migration found the agents by their state versions, which an agent without mail lacks. It now reads their logs.

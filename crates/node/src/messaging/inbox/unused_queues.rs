@@ -9,7 +9,7 @@ use std::time::Duration;
 use zoweave_client::types::A2A_QUEUE;
 use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::content::TaskPart;
-use zoweave_protocol::{AgentId, FailureReason, Instant, Name, StateVersion};
+use zoweave_protocol::{AgentId, FailureReason, Instant, KeyEvent, Name};
 use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::store::{Migration, RestoreMark};
 use zoweave_runtime::{Store, Table, Timers};
@@ -36,8 +36,8 @@ pub const MARK_QUEUES_AS_USED: Migration = Migration {
     format_version: 2,
     name: "inbox_used_queues",
     run_batch: |batch| {
-        const VERSIONS: Table<AgentId, StateVersion> = Table::new(table_ids::STATE_VERSIONS);
-        batch.rewrite_rows(&VERSIONS, |store, agent, _| {
+        const LOGS: Table<(AgentId, u32), KeyEvent> = Table::new(table_ids::OWN_LOGS);
+        batch.rewrite_rows(&LOGS, |store, (agent, _), _| {
             for is_a2a in [false, true] {
                 store.put(&USED_QUEUES, &(agent, is_a2a), &());
             }
