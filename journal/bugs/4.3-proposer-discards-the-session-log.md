@@ -42,3 +42,7 @@ current log on its own loses its entries when two consecutive views start withou
 
 `restarted_node_waits_for_the_absent_backup_instead_of_recovering` asserted a wait that is now unnecessary.
 `restarted_node_waits_for_the_absent_primary_instead_of_recovering` has the same assertions with the other hub absent.
+
+The audit's `restore_behind_stale_cosigners` restores a node and its hub, and required an attach while two cosigners were cut off. If one of them was
+the backup, that attach discarded the only copy of the log. The partition now also ends once the agent's lookup verifies and the home hub reports that it
+waits for the log of those hubs alone, and the agent must then attach. Any other delay still fails the run.

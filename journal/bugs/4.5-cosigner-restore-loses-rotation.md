@@ -28,6 +28,11 @@ In `crates/sim/tests/scripted/identity/group_restores.rs`: `restore_of_the_cosig
 
 Restoring three of six hubs together, or two of three or four, is now a group restore for the other hubs. Two restored cosigners of five wait for an absent third.
 
+## Replaced tests
+
+The audit's `check_alert_causes` accepted `cold_start` only at a hub that had stopped with a majority. It now also accepts it after
+restores of three of that hub's cosigners within one fault.
+
 ## Remaining
 
 With two hubs, an emergency rotation during the home hub's absence has one holder, and a restore of that hub before the home hub or the

@@ -6,6 +6,7 @@ from audit.checks.observations import Case, Observations, get_options, group_rec
 from audit.history import Record
 from audit.settings import HUB_COUNT, PROGRESS_TIMEOUT_S
 
+COSIGNER_THRESHOLD = 3
 ROUNDS_FAILING_DELAY_MS = 60_000
 FAILOVER_DELAYS_PER_NOTICE_TTL = 24
 
@@ -47,7 +48,14 @@ def _is_explained(observations: Observations, alert: Record) -> bool:
                 for stop in observations["stop"]
                 if _is_hub(stop) and fault_started_at < stop.started_at < raised_at
             }
-            return alert.process in stopped_hubs and len(stopped_hubs) > HUB_COUNT // 2
+            restored_cosigners = {
+                restore.process
+                for restore in observations["restore"]
+                if _is_hub(restore) and fault_started_at < restore.started_at < raised_at
+            } - {alert.process}
+            return len(restored_cosigners) >= COSIGNER_THRESHOLD or (
+                alert.process in stopped_hubs and len(stopped_hubs) > HUB_COUNT // 2
+            )
         case "rounds_failing":
             return bool(raised_at - fault_started_at >= ROUNDS_FAILING_DELAY_MS)
         case "failover":

@@ -4,6 +4,9 @@ import asyncio
 from contextlib import ExitStack
 
 from audit.faults.context import Context
+from audit.harness.federation import Agent
+from audit.harness.process import Process
+from audit.harness.waiting import repeat_until
 from audit.history import get_time_ms
 
 CLIENT_COUNT = 3
@@ -48,4 +51,20 @@ async def restore_behind_stale_cosigners(context: Context) -> None:
                 network.delay_links(slow_signer.name, random.uniform(0.02, 0.2))
             )
             without_quorum.close()
-            await agent.wait_for_state("attached")
+            await _wait_for_attach_or_missing_log(agent, home_hub, silent_signers)
+    await agent.wait_for_state("attached")
+
+
+async def _wait_for_attach_or_missing_log(
+    agent: Agent, home_hub: Process, absent_hubs: list[Process]
+) -> None:
+    """Wait until `agent` is attached, or only `absent_hubs` can have its group's session log."""
+    absent_names = {hub.name for hub in absent_hubs}
+    async for _ in repeat_until(f"{agent.name} is attached, or its session log is unreachable"):
+        if (await agent.node.call_until_success(agent.path))["state"] == "attached":
+            return
+        findings = (await home_hub.call_until_success("/v1/status"))["findings"]
+        message = next(finding["message"] for finding in findings if finding["check"] == "view")
+        awaited_names = message.partition("wait for the session log of ")[2].split(", ")
+        if absent_names.issuperset(awaited_names):
+            return
