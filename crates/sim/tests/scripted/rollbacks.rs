@@ -7,7 +7,7 @@ use zoweave_client::types::{AgentState, UpdateTaskRequest};
 use zoweave_node::command::IdentityCommand;
 use zoweave_protocol::wire::SessionFrame;
 use zoweave_protocol::wire::session::{Confirmation, Intent};
-use zoweave_protocol::wire::view::ViewRequest;
+use zoweave_protocol::wire::view::{ViewBody, ViewReply, ViewRequest};
 use zoweave_protocol::{Frame, StateVersion, TaskState};
 use zoweave_sim::{
     Agent, Backup, ConsumerMode, FrameAction, Host, LogFact, MessageIndex, MessageRequest,
@@ -89,9 +89,11 @@ fn final_version_that_only_restored_hubs_store_is_not_trusted() {
         let message = store_message(&mut simulation, &alice, &bob);
         simulation.stop_host(NODE, StopKind::Graceful);
         simulation.run_for(SETTLE_TIME);
-        let hosts = (0..hub_count).map(Host::Hub).chain([NODE]);
-        let backups: Vec<_> =
-            hosts.map(|host| (host, simulation.take_backup(host).with_restore_mark())).collect();
+        let hubs = (0..hub_count).map(Host::Hub);
+        let mut backups: Vec<_> =
+            hubs.map(|hub| (hub, simulation.take_backup(hub).with_restore_mark())).collect();
+        // With a mark of its own, the node would recover because of its keys.
+        backups.push((NODE, simulation.take_backup(NODE)));
         simulation.start_host(NODE);
         process_message(&mut simulation, message);
         // No node returns a counter.
@@ -156,7 +158,9 @@ fn restarted_primary_keeps_the_log_while_its_backup_is_away() {
     kill_hosts(&mut simulation, [HOME, backup]);
     simulation.start_host(HOME);
     simulation.run_for(SETTLE_TIME);
-    simulation.restart_host(NODE, StopKind::Kill);
+    // A running primary would write the final version.
+    kill_hosts(&mut simulation, [HOME, NODE]);
+    [HOME, NODE].into_iter().for_each(|host| simulation.start_host(host));
     simulation.clear_frame_filter();
     assert_eq!(wait_for_fence(&mut simulation, &bob), 0);
     process_message(&mut simulation, message);
@@ -322,8 +326,10 @@ fn mail_fence_of_a_recovery_without_an_entry_is_logged_before_the_attach() {
 #[test]
 fn crash_before_a_view_with_a_copying_backup_is_accepted_causes_no_recovery() {
     let (mut simulation, _, bob) = start_pair(2);
-    drop_requests(&mut simulation, |request| {
-        matches!(request, ViewRequest::ListEntries { .. } | ViewRequest::Accept(_))
+    simulation.filter_frames(FrameAction::Drop, |_, receiver, frame| {
+        receiver == HOME
+            && matches!(frame, Frame::View(frame) if matches!(frame.body,
+                ViewBody::Request(ViewRequest::ListEntries { .. }) | ViewBody::Reply(ViewReply::Granted)))
     });
     simulation.restore_host(Host::Hub(0), &Backup::default());
     simulation.run_for(SETTLE_TIME);
