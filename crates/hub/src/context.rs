@@ -29,6 +29,8 @@ pub struct HubConfig {
     pub key: SigningKey,
     /// The version on disk at start. [`Context::federation`] is the version in force.
     pub federation: Federation,
+    /// The versions that `federation` replaced on disk, in descending order.
+    pub archived_federations: Vec<Federation>,
     pub settings: Settings,
     /// Addresses to dial instead of the federation file's, by hub name.
     pub peer_addresses: BTreeMap<String, String>,
@@ -59,6 +61,7 @@ impl HubConfig {
         Self {
             key,
             federation,
+            archived_federations: Vec::new(),
             settings: Settings::default(),
             peer_addresses: BTreeMap::new(),
             session_limits: SessionLimits::default(),

@@ -5,7 +5,9 @@ use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::wire::federation::{FederationFrame, FederationReport, GroupReport};
 use zoweave_protocol::wire::{EarlyFrame, LinkError};
 use zoweave_runtime::LinkId;
-use zoweave_runtime::federation::{FederationUpdater, PeerKind, build_version_reply};
+use zoweave_runtime::federation::{
+    FederationHistory, FederationUpdater, PeerKind, build_version_reply,
+};
 
 use crate::links::LinkRole;
 use crate::lookup::Limiter;
@@ -16,14 +18,25 @@ use crate::{Context, Event};
 /// A report hashes the federation file, which takes about one token for this many hubs.
 const HUBS_PER_TOKEN: usize = 32;
 
-#[derive(Default)]
 pub(crate) struct FederationUpdates {
     pub updater: FederationUpdater,
+    history: FederationHistory,
     /// Links whose peer has a key that the federation does not list, until their hello.
     unlisted_links: HashSet<LinkId>,
 }
 
 impl FederationUpdates {
+    pub fn start(context: &mut Context) -> Self {
+        Self {
+            updater: FederationUpdater::default(),
+            history: FederationHistory::load(
+                &mut context.io.store,
+                &context.config.archived_federations,
+            ),
+            unlisted_links: HashSet::default(),
+        }
+    }
+
     pub fn handle_link_opened(&mut self, context: &Context, link: LinkId, key: Option<PublicKey>) {
         if key.is_some_and(|key| context.federation.get_hub(key.into()).is_none()) {
             self.unlisted_links.insert(link);
@@ -41,6 +54,9 @@ impl FederationUpdates {
     ) {
         self.updater.add_source(link, get_peer_kind(context, link), version);
         emit_announcement(context, link, version);
+        if get_peer_kind(context, link) == Some(PeerKind::Hub) {
+            self.history.request_missing_versions(context.io, link);
+        }
         if self.unlisted_links.swap_remove(&link) && version < context.federation.version() {
             let request = FederationFrame::Request { version: version + 1 };
             self.handle_frame(context, limiter, link, request, |_| {
@@ -79,6 +95,11 @@ impl FederationUpdates {
                 context.io.send(link, FederationFrame::Report(build_report(context)))
             }
             FederationFrame::Report(_) => context.reject_frame(link, "Federation"),
+            FederationFrame::File(file) if self.history.is_missing(file.version) => {
+                if get_peer_kind(context, link) == Some(PeerKind::Hub) {
+                    self.history.add_version(context.io, link, &file);
+                }
+            }
             frame => self.pass_to_updater(context, link, frame),
         }
     }

@@ -106,7 +106,7 @@ impl Components {
             views: Views::start(context),
             sessions: Sessions::start(context),
             relay: Relay::start(context),
-            federation: FederationUpdates::default(),
+            federation: FederationUpdates::start(context),
             directory: Directory::default(),
             node_restores: NodeRestoreAlerts::default(),
             duplicates: DuplicateDetector::default(),

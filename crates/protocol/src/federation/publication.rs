@@ -24,7 +24,7 @@ pub enum UnsafeStep {
     )]
     LosesQuorum { hub: String, threshold: usize },
     #[error(
-        "no member of the group of {hub} confirms that it has no agents left; move or retire them, \
+        "the group of {hub} does not confirm that it has no agents left; move or retire them, \
          or pass --abandon-agents"
     )]
     HasAgents { hub: String },
@@ -62,8 +62,7 @@ pub fn list_unsafe_steps(
     let is_removed = |hub| current.get_hub(hub).is_some() && next.get_hub(hub).is_none();
     let check_group = |(old, hub): (&Group, String)| {
         let Some(new) = next.get_group(old.home) else {
-            let has_agents = list_group_reports(old, reports).all(|report| report.has_agents);
-            if has_agents {
+            if may_have_agents(old, reports) {
                 return Some(UnsafeStep::HasAgents { hub });
             }
             let has_mail = reports.get(&old.home).is_some_and(|report| report.has_mail_in_transit);
@@ -111,9 +110,26 @@ pub fn find_invalidated_notices(
     Some(UnsafeStep::InvalidatesNotices { hub: current.format_hub_name(group.home) })
 }
 
+/// A cosigner can have missed an agent, but one of any `r` cosigners knows it. So does the home hub,
+/// unless it was away.
+fn may_have_agents(group: &Group, reports: &Reports) -> bool {
+    let get_answer = |member| Some(find_group_report(group, reports, member)?.has_agents);
+    let count_cosigners =
+        |answer| group.cosigners.iter().filter(|hub| get_answer(**hub) == Some(answer)).count();
+    match get_answer(group.home) {
+        Some(true) => true,
+        _ if count_cosigners(false) >= group.read_quorum() => false,
+        Some(false) => count_cosigners(true) > 0,
+        None => true,
+    }
+}
+
 /// Lists what the members that know the group's last change say about it.
 fn list_group_reports(group: &Group, reports: &Reports) -> impl Iterator<Item = GroupReport> {
-    (group.members().filter_map(|member| reports.get(&member)))
-        .filter(|report| report.version >= group.version)
-        .filter_map(|report| report.groups.iter().copied().find(|report| report.home == group.home))
+    group.members().filter_map(|member| find_group_report(group, reports, member))
+}
+
+fn find_group_report(group: &Group, reports: &Reports, member: HubId) -> Option<GroupReport> {
+    let report = reports.get(&member).filter(|report| report.version >= group.version)?;
+    report.groups.iter().copied().find(|report| report.home == group.home)
 }

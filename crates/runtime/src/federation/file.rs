@@ -1,4 +1,5 @@
 //! Writes each applied version to `federation_file`, so that it survives the loss of the store.
+//! A hub also keeps the replaced versions, in a directory beside that file.
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -34,7 +35,14 @@ pub fn spawn_file_updates<F: Future<Output = Option<Federation>> + Send>(
                 continue;
             }
             let (path, previous) = (path.clone(), saved.clone());
-            let write = spawn_blocking(move || replace_version(&path, &previous, latest));
+            let write = spawn_blocking(move || {
+                if own_hub.is_some()
+                    && let Err(error) = archive_version(&path, &previous)
+                {
+                    tracing::warn!(%error, "cannot archive the replaced federation version");
+                }
+                replace_version(&path, &previous, latest)
+            });
             match write.await.expect("replacing a file does not panic") {
                 Ok(latest) => saved = latest,
                 Err(error) => tracing::warn!(%error, "federation_file keeps an earlier version"),
@@ -42,6 +50,25 @@ pub fn spawn_file_updates<F: Future<Output = Option<Federation>> + Send>(
         }
     });
     task
+}
+
+/// Returns the readable versions that were archived beside `path`, in descending order.
+pub fn load_archived_versions(path: &Path) -> Vec<Federation> {
+    let paths = files::list_json_files(&get_archive_directory(path)).unwrap_or_default();
+    let mut versions = Vec::from_iter(paths.iter().filter_map(|path| load_federation(path).ok()));
+    versions.sort_by_key(|federation| std::cmp::Reverse(federation.version()));
+    versions
+}
+
+fn archive_version(path: &Path, federation: &Federation) -> std::io::Result<()> {
+    let directory = get_archive_directory(path);
+    files::create_private_directory(&directory)?;
+    let path = directory.join(format!("{}.json", federation.version()));
+    files::replace_file(&path, &federation.file().to_json())
+}
+
+fn get_archive_directory(path: &Path) -> PathBuf {
+    path.with_added_extension("history")
 }
 
 /// Leaves the file alone if the operator, or a process that shares it, has replaced `previous`.

@@ -7,7 +7,7 @@ use zoweave_protocol::federation::FederationError;
 use zoweave_protocol::wire::{EarlyFrame, FederationFrame};
 use zoweave_protocol::{Federation, Instant};
 
-use super::versions::store_version;
+use super::versions::{read_version, store_version};
 use crate::{Io, LinkId, RequestId, Store};
 
 /// After this time another peer is asked. A late reply still counts.
@@ -54,6 +54,7 @@ impl FederationUpdater {
                 return Ok(true);
             }
             FederationFrame::File(_) => {}
+            FederationFrame::Missing { version } if version <= federation.version() => {}
             _ => self.remove_source(link),
         }
         Ok(false)
@@ -73,15 +74,19 @@ impl FederationUpdater {
         self.requests.retain(|_, (requested_link, _)| *requested_link != link);
     }
 
-    /// Answers `request` with the federation once its version exceeds `known_version` and is durable.
+    /// Answers `request` with the version after `known_version`, once that is durable.
     pub fn wait_for_update(&mut self, request: RequestId, known_version: u32) {
         self.waiter = Some((request, known_version));
     }
 
     pub fn flush<R: From<Federation>>(&mut self, io: &mut Io<R>, federation: &Federation) {
         let (now, own_version) = (io.now.monotonic, federation.version());
-        if let Some((request, _)) = self.waiter.take_if(|(_, version)| *version < own_version) {
-            io.reply(request, federation.clone().into());
+        if let Some((request, known_version)) =
+            self.waiter.take_if(|(_, version)| *version < own_version)
+        {
+            let next = read_version(&io.store, known_version + 1);
+            let next = next.and_then(|file| Federation::new(file).ok());
+            io.reply(request, next.unwrap_or_else(|| federation.clone()).into());
         }
         self.sources.retain(|_, (_, version)| *version > own_version);
         for kind in [PeerKind::Hub, PeerKind::Node] {

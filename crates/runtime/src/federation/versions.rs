@@ -1,7 +1,7 @@
 //! The stored federation versions. All stay, so a peer that was restored to any earlier one can
 //! follow the chain of maintainer signatures from there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use zoweave_protocol::federation::{FederationFile, Maintainers};
 use zoweave_protocol::wire::FederationFrame;
@@ -28,19 +28,21 @@ pub const ADD_HUB_LOCATIONS: Migration = Migration {
 
 /// Returns the latest stored successor of `configured`, or `configured` itself.
 pub fn load_latest_federation(store: &mut Store, configured: &Federation) -> Federation {
-    match read_version(store, configured.version()) {
-        Some(stored) if stored.compute_digest() == configured.file().compute_digest() => {}
-        stored => {
-            if stored.is_some() {
-                tracing::warn!(
-                    "the configured federation file replaces a different stored history"
-                );
-                for (version, _) in store.scan(&VERSIONS, .., usize::MAX) {
-                    store.delete(&VERSIONS, &version);
-                }
-            }
-            store_version(store, configured.file());
+    let file = configured.file();
+    // A process that joined later has not stored the versions before its first one.
+    let has_same_history = |(version, stored): (u32, FederationFile)| match version - file.version {
+        0 => stored.compute_digest() == file.compute_digest(),
+        1 => is_successor(file, &stored),
+        _ => stored.issued_at >= file.issued_at,
+    };
+    if !store.scan(&VERSIONS, file.version.., 1).pop().is_none_or(has_same_history) {
+        tracing::warn!("the configured federation file replaces a different stored history");
+        for version in list_stored_versions(store) {
+            store.delete(&VERSIONS, &version);
         }
+    }
+    if read_version(store, file.version).is_none() {
+        store_version(store, file);
     }
     let later_versions = configured.version().saturating_add(1)..;
     let latest = store.scan_reverse(&VERSIONS, later_versions, 1).pop();
@@ -63,6 +65,14 @@ pub fn read_version(store: &Store, version: u32) -> Option<FederationFile> {
 pub fn build_version_reply(store: &Store, version: u32) -> FederationFrame {
     let file = read_version(store, version).map(Box::new);
     file.map_or(FederationFrame::Missing { version }, FederationFrame::File)
+}
+
+pub(super) fn list_stored_versions(store: &Store) -> BTreeSet<u32> {
+    store.scan(&VERSIONS, .., usize::MAX).into_iter().map(|(version, _)| version).collect()
+}
+
+pub(super) fn is_successor(previous: &FederationFile, next: &FederationFile) -> bool {
+    Federation::new(previous.clone()).and_then(|base| base.verify_successor(next.clone())).is_ok()
 }
 
 pub(super) fn store_version(store: &mut Store, file: &FederationFile) {

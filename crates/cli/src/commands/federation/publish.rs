@@ -86,14 +86,24 @@ pub async fn publish_plan(mut plan: Plan, options: PublishOptions) -> Result<Pla
 /// Advances the base to the latest version that a reachable hub can prove.
 pub async fn fetch_latest(path: &Path) -> Result<Plan> {
     let mut plan = Plan::read_files(path)?;
-    let latest = fetch_latest_version(&Federation::new(plan.base.clone())?).await?;
+    let (latest, reported_version) = fetch_successors(&Federation::new(plan.base.clone())?).await?;
     plan.set_base(latest.file().clone())?;
     plan.save()?;
+    ensure!(
+        latest.version() >= reported_version,
+        "most reachable hubs have version {reported_version} or later, but none supplied a successor of version {}",
+        latest.version()
+    );
     Ok(plan)
 }
 
 /// Returns the latest successor of `base` that a reachable hub can prove.
 pub async fn fetch_latest_version(base: &Federation) -> Result<Federation> {
+    Ok(fetch_successors(base).await?.0)
+}
+
+/// Also returns the highest version that a majority of the reachable hubs has reached.
+async fn fetch_successors(base: &Federation) -> Result<(Federation, u32)> {
     let reports = collect_reports(&base.hubs().iter().collect::<Vec<_>>(), None).await?;
     let mut latest = base.clone();
     for hub in base.hubs() {
@@ -106,7 +116,9 @@ pub async fn fetch_latest_version(base: &Federation) -> Result<Federation> {
             }
         }
     }
-    Ok(latest)
+    let mut versions = Vec::from_iter(reports.values().map(|report| report.version));
+    versions.sort_unstable();
+    Ok((latest, versions[(versions.len() - 1) / 2]))
 }
 
 async fn wait_until_safe(

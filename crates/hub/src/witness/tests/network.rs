@@ -102,7 +102,8 @@ impl Network {
         let mut io = Io::new(now, hub.disk.open_store(), seed);
         let mut shared = SharedState::new(hub.config.clone(), &mut io);
         let witness = Witness::start(&mut shared.create_context(&mut io));
-        hub.process = Some(Process { io, shared, witness, updates: FederationUpdates::default() });
+        let updates = FederationUpdates::start(&mut shared.create_context(&mut io));
+        hub.process = Some(Process { io, shared, witness, updates });
         hub.events.clear();
         hub.transferred_bytes = 0;
         self.run_step(index, |witness, context| {

@@ -1,0 +1,73 @@
+"""Publication, distribution and replacement of the federation file."""
+
+import json
+import shutil
+
+import pytest
+
+from harness.checks import wait_until
+from harness.cluster import FEDERATION_FILE, KEY_OPTION
+from harness.process import kill_processes, start_processes
+
+
+def read_version(directory):
+    return json.loads((directory / FEDERATION_FILE).read_text())["version"]
+
+
+def wait_for_version(hubs, version):
+    wait_until(
+        lambda: all(read_version(hub.directory) == version for hub in hubs),
+        f"all hubs have version={version}",
+    )
+
+
+def test_partitioned_cosigner_does_not_permit_the_removal_of_a_hub_with_agents(cluster):
+    home_hub = cluster.start_hubs(6, has_proxies=True)[0]
+    view_hubs = cluster.get_view_hubs(home_hub)
+    node = cluster.start_node("node", home_hub)
+    cluster.set_partition([next(hub for hub in cluster.hubs if hub not in view_hubs)])
+    node.create_agent("alice")
+    cluster.sign_change("remove-hub", home_hub.name)
+    result = cluster.run_command("federation", "publish", FEDERATION_FILE, check=False)
+    assert "--abandon-agents" in result.stderr
+    assert read_version(cluster.directory) == 1
+
+
+@pytest.mark.parametrize("restore_kind", ["simultaneous", "new_hosts", "empty_new_hosts"])
+def test_offline_node_gets_every_version_from_restored_hubs(cluster, restore_kind):
+    hubs = cluster.start_hubs(3)
+    node = cluster.start_node("node", hubs[0])
+    node.stop()
+    backups = {hub: hub.create_backup() for hub in hubs}
+    for region in ["north", "east", "south"]:
+        cluster.publish_change("set-location", hubs[0].name, "--region", region)
+    wait_for_version(hubs, 4)
+    for batch in [hubs] if restore_kind == "simultaneous" else [[hub] for hub in hubs]:
+        kill_processes(batch)
+        for hub in batch:
+            hub.restore_backup(None if restore_kind == "empty_new_hosts" else backups[hub])
+            if restore_kind != "simultaneous":
+                shutil.rmtree(hub.directory / f"{FEDERATION_FILE}.history", ignore_errors=True)
+        start_processes(batch)
+        for hub in batch:
+            hub.wait_until_ready()
+    node.start()
+    assert wait_until(lambda: read_version(node.directory) == 4, "version=4", is_required=False)
+
+
+@pytest.mark.parametrize("change_count", [1, 2])
+def test_installed_file_replaces_the_history_of_a_node_that_joined_later(cluster, change_count):
+    hubs = cluster.start_hubs(2)
+    for index in range(change_count):
+        cluster.publish_change("set-location", hubs[0].name, "--region", f"region-{index}")
+    node = cluster.start_node("node", hubs[0])
+    node.stop()
+    for name in [FEDERATION_FILE, KEY_OPTION[1]]:
+        (cluster.directory / name).unlink()
+    cluster.run_command("federation", "init", FEDERATION_FILE, *KEY_OPTION)
+    cluster.sign_change("add-hub", *(hub.directory / "hub.json" for hub in hubs))
+    shutil.copy(cluster.directory / FEDERATION_FILE, node.directory)
+    assert node.start().call_api("/v1/status")["federation_version"] == 1
+
+    result = cluster.run_command("federation", "fetch", FEDERATION_FILE, check=False)
+    assert result.returncode == 1 and "none supplied a successor of version 1" in result.stderr
