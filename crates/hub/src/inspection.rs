@@ -33,6 +33,8 @@ pub struct AgentSummary {
     pub id: AgentId,
     pub status: &'static str,
     pub home_hub: String,
+    /// The hub that serves the agents of `home_hub` now.
+    pub primary_hub: String,
     /// Absent if another hub has the agent's session and mailbox.
     pub is_attached: Option<bool>,
     pub tip: Tip,
@@ -153,6 +155,7 @@ impl Inspector<'_> {
     fn summarize_agent(&self, key_state: &KeyState) -> AgentSummary {
         let id = key_state.agent;
         let is_attached = self.sessions.get_attached_link(id).is_some();
+        let primary = self.context.get_primary(key_state.home_hub);
         AgentSummary {
             id,
             status: match self.witness.get_agent_status(self.context, self.context.hub_id, id) {
@@ -165,8 +168,8 @@ impl Inspector<'_> {
                 AgentStatus::Active => "active",
             },
             home_hub: self.context.federation.format_hub_name(key_state.home_hub),
-            is_attached: (is_attached || key_state.home_hub == self.context.hub_id)
-                .then_some(is_attached),
+            primary_hub: self.context.federation.format_hub_name(primary),
+            is_attached: (is_attached || primary == self.context.hub_id).then_some(is_attached),
             tip: key_state.tip,
             mailbox: self.relay.read_mailbox_usage(&self.context.io.store, id),
         }

@@ -122,6 +122,7 @@ export interface Agent {
   id: string;
   status: "active" | "withheld" | "unverifiable" | "duplicitous" | "retired" | "homed_elsewhere";
   home_hub: string;
+  primary_hub: string;
   is_attached: boolean | null;
   tip: Tip;
   mailbox: Usage;

@@ -190,7 +190,12 @@ impl Relay {
             let is_redirected = (sender_hub, recipient_hub)
                 != (envelope.header.sender_hub, envelope.header.recipient_hub);
             let redirect = is_redirected.then_some(Redirect { sender_hub, recipient_hub });
-            let transfer = Transfer { queue_tag, redirect, ..Transfer::new(0, envelope) };
+            let was_in_mailbox = matches!(queue.destination, Destination::Peer(_))
+                && (recipient_hub == context.hub_id || summary.guest_group == Some(recipient_hub));
+            let mailbox_age_ms = (summary.stored_at.filter(|_| was_in_mailbox))
+                .map(|stored_at| context.io.now.wall.duration_since(stored_at).as_millis() as u64);
+            let transfer =
+                Transfer { queue_tag, redirect, mailbox_age_ms, ..Transfer::new(0, envelope) };
             self.prepare_delivery(context, routes, link, &transfer.build_routing_header());
             self.transmitter.send_stored(
                 context.io.now.monotonic,

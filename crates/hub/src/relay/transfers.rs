@@ -1,14 +1,17 @@
 //! One transfer, from its arrival to the next hop's answer: forwarded from memory, or stored.
 
+use std::time::Duration;
+
+use zoweave_protocol::settings::MAX_MESSAGE_TTL;
 use zoweave_protocol::wire::Lane;
 use zoweave_protocol::wire::relay::{
     Credit, MIN_PROBE_TIMEOUT, Refusal, Transfer, TransferAck, TransferAnswer,
 };
-use zoweave_protocol::{EnvelopeKey, EnvelopeKind};
-use zoweave_runtime::LinkId;
+use zoweave_protocol::{Envelope, EnvelopeKey, EnvelopeKind, HubId};
+use zoweave_runtime::{LinkId, Store};
 
 use super::admission::check_envelope;
-use super::backlog::{self, EnvelopeSummary};
+use super::backlog::{self, EnvelopeSummary, StoredCopy};
 use super::queue::{Destination, QueueId};
 use super::routes::select_queue;
 use super::transmitter::{Arrival, InFlight, Origin};
@@ -239,7 +242,7 @@ impl Relay {
     ) -> Result<(), Refusal> {
         let (store, mut position) = (&context.io.store, arrival.position);
         let is_untransmitted = matches!(progress, Progress::Received(_));
-        let Transfer { ref envelope, queue_tag, .. } = arrival.transfer;
+        let Transfer { ref envelope, queue_tag, mailbox_age_ms, .. } = arrival.transfer;
         let mut summary = EnvelopeSummary::new(
             context,
             (arrival.link, arrival.role),
@@ -247,12 +250,30 @@ impl Relay {
             envelope.size_bytes(),
             queue_tag,
         );
-        let copy = backlog::find_copy(store, &summary);
+        let mailbox_age = (mailbox_age_ms.filter(|_| arrival.role != LinkRole::Node))
+            .map(|age_ms| Duration::from_millis(age_ms).min(MAX_MESSAGE_TTL));
+        summary.stored_at = Some(context.io.now.wall - mailbox_age.unwrap_or_default());
+        // After a failover, a message arrives from its sender's hub and from the former primary. The
+        // first of these prevails, so that the second can neither replace nor suppress it.
+        let is_direct = summary.source_hub == summary.sender_hub;
+        if mailbox_age.is_some()
+            && !is_direct
+            && find_equal_copy(store, &summary, envelope, summary.sender_hub).is_some()
+        {
+            return Ok(());
+        }
+        let copy = backlog::find_copy(store, &summary).or_else(|| {
+            let group = (context.federation.get_group(summary.recipient_hub))
+                .filter(|_| is_direct && matches!(queue.destination, Destination::Mailbox(_)))?;
+            (group.members().filter(|member| *member != summary.source_hub))
+                .find_map(|member| find_equal_copy(store, &summary, envelope, member))
+                .filter(|copy| copy.position < position)
+        });
         if let Some(copy) = &copy {
             if copy.position > position {
                 return Ok(());
             }
-            summary.stored_at = copy.summary.stored_at;
+            summary.stored_at = summary.stored_at.min(copy.summary.stored_at);
             // A copy that was transmitted may be acknowledged at any moment, so its position
             // cannot be reused.
             if is_untransmitted
@@ -293,4 +314,16 @@ impl Relay {
             deadline,
         );
     }
+}
+
+/// Finds the copy from `source_hub` that has the same route, keys and expiry as `envelope`.
+fn find_equal_copy(
+    store: &Store,
+    summary: &EnvelopeSummary,
+    envelope: &Envelope,
+    source_hub: HubId,
+) -> Option<StoredCopy> {
+    let copy = backlog::find_copy(store, &EnvelopeSummary { source_hub, ..*summary })?;
+    let header = backlog::read_envelope(store, copy.position).ok()??.header;
+    (copy.summary.sender_hub == summary.sender_hub && header == envelope.header).then_some(copy)
 }

@@ -106,6 +106,8 @@ pub struct Transfer {
     pub ack_delay_ms: u16,
     /// Present once a former home hub of the recipient has forwarded the envelope.
     pub redirect: Option<Redirect>,
+    /// From a former primary: how long ago it stored the envelope in the mailbox.
+    pub mailbox_age_ms: Option<u64>,
     pub envelope: Envelope,
 }
 
@@ -120,7 +122,7 @@ pub struct Redirect {
 impl Transfer {
     /// Returns a transfer for the unnamed queue that asks for a prompt answer.
     pub fn new(tag: u64, envelope: Envelope) -> Self {
-        Self { tag, queue_tag: 0, ack_delay_ms: 0, redirect: None, envelope }
+        Self { tag, queue_tag: 0, ack_delay_ms: 0, redirect: None, mailbox_age_ms: None, envelope }
     }
 
     /// Returns the envelope's header, with the hubs of `redirect` if that is present.

@@ -64,8 +64,8 @@ function renderHistory(agent, isLaterPage, now) {
       ["Status", AGENT_LABELS[agent.status].text, describeSession(agent).text],
       ["Home hub", agent.home_hub, "Named by the latest event"],
       ["Rotations", formatCount(agent.tip.sequence_number), "Since the inception"],
-      agent.is_attached === null
-        ? ["Mailbox", NO_VALUE, `At ${agent.home_hub}`]
+      agent.is_attached === null && agent.mailbox.envelope_count === 0
+        ? ["Mailbox", NO_VALUE, `At ${agent.primary_hub}`]
         : [
             "Mailbox",
             formatQuantity(agent.mailbox.envelope_count, "envelope"),

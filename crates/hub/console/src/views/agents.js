@@ -68,7 +68,7 @@ export const agentsView = {
  */
 export function describeSession(agent) {
   if (agent.is_attached === null)
-    return { text: `Session at ${agent.home_hub}, if any`, tone: "neutral" };
+    return { text: `Session at ${agent.primary_hub}, if any`, tone: "neutral" };
   return agent.is_attached
     ? { text: "Attached", tone: "success" }
     : { text: "Not attached", tone: "neutral" };

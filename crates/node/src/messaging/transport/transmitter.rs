@@ -239,7 +239,7 @@ impl Transmitter {
             EnvelopeKind::Receipt => RECEIPT_ACK_DELAY_MS,
         };
         self.total_bytes[lane] -= window.unanswered_bytes(lane);
-        window.push_transfer(Transfer { tag, queue_tag, ack_delay_ms, redirect: None, envelope });
+        window.push_transfer(Transfer { queue_tag, ack_delay_ms, ..Transfer::new(tag, envelope) });
         self.total_bytes[lane] += window.unanswered_bytes(lane);
         self.active_links.insert(link);
     }
