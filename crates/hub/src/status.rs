@@ -149,7 +149,7 @@ impl HubStatus {
 
     /// Whether the hub attaches agents, signs notices and delivers envelopes.
     pub fn is_ready(&self) -> bool {
-        self.state == WitnessStatus::Current && self.broadcast.is_synchronized
+        !self.is_removed && self.state == WitnessStatus::Current && self.broadcast.is_synchronized
     }
 
     /// Whether the hub also has all its roles back, so that another hub can be restarted.

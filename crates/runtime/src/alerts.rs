@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::collections::Cache;
-use zoweave_protocol::{AgentId, Alert, AlertKind, Instant, InvitationId, Timestamp};
+use zoweave_protocol::{AgentId, Alert, AlertKind, Digest, Instant, InvitationId, Timestamp};
 
 use crate::machine::Io;
 use crate::store::{Store, Table, table_ids};
 
 /// Holds one alert for each agent of the largest supported hub. Older alerts are deleted.
 const MAX_ALERT_COUNT: u64 = 131_072;
-/// An alert that repeats for one agent within this time is recorded once.
+/// An alert that repeats within this time is recorded once. Without an agent, its detail must repeat too.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
 const RECENT_ALERT_CAPACITY: usize = 4096;
 /// Keeps a webhook request near 150 KiB.
@@ -50,7 +50,7 @@ pub struct AlertLog {
     next_number: u64,
     /// For each kind, how many alerts this process has raised, and when it raised the last.
     raised: BTreeMap<AlertKind, (u64, Timestamp)>,
-    recent: Cache<(AlertKind, Option<AgentId>), Instant>,
+    recent: Cache<(AlertKind, Option<AgentId>, Option<Digest>), Instant>,
 }
 
 impl AlertLog {
@@ -80,14 +80,11 @@ impl AlertLog {
         detail: String,
     ) -> bool {
         let now = io.now.monotonic;
-        if self
-            .recent
-            .get(&(kind, agent))
-            .is_some_and(|&raised_at| now < raised_at + REPEAT_INTERVAL)
-        {
+        let key = (kind, agent, agent.is_none().then(|| Digest::hash_bytes(detail.as_bytes())));
+        if self.recent.get(&key).is_some_and(|&raised_at| now < raised_at + REPEAT_INTERVAL) {
             return false;
         }
-        self.recent.insert((kind, agent), now);
+        self.recent.insert(key, now);
         tracing::warn!(
             kind = kind.as_str(),
             agent = agent.map(tracing::field::display),

@@ -26,7 +26,8 @@ pub async fn wait_for_hub(directory: &HubDirectory) -> Result<HubStatus> {
             groups().map(|group| group.recovered_event_count).sum::<u64>(),
             groups().map(|group| group.pending_bucket_count).sum::<usize>(),
         );
-        Ok((progress, status.is_current_in_all_groups().then_some(status)))
+        let is_final = status.is_removed || status.is_current_in_all_groups();
+        Ok((progress, is_final.then_some(status)))
     })
     .await
 }

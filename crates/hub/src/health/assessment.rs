@@ -62,7 +62,7 @@ impl Assessor<'_> {
             Finding::new("process", self.check_process()),
             assess_quorum(&rounds, federation),
             Finding::new("view", views::check_own_view(own.first(), federation)),
-            Finding::new("failover", views::check_guest_groups(&others, federation)),
+            views::check_guest_groups(&others, federation),
             Finding::new("hub_key", self.check_hub_key()),
             Finding::new("storage", self.check_storage()),
             Finding::new("peers", self.check_peers()),

@@ -42,6 +42,9 @@ pub struct Finding {
     /// What the hub raises if the condition lasts.
     #[serde(skip)]
     alerts: &'static [AlertKind],
+    /// The other hubs that the condition concerns. Each has its own alerts.
+    #[serde(skip)]
+    hubs: Vec<HubId>,
 }
 
 /// The constant part of a [`Finding`] that is not `Ok`.
@@ -79,6 +82,7 @@ impl Finding {
             message,
             remedy: condition.map(|condition| condition.remedy.to_owned()),
             alerts: condition.map_or(&[], |condition| condition.alerts),
+            hubs: Vec::new(),
         }
     }
 }

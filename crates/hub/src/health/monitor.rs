@@ -18,8 +18,8 @@ const UNREACHABLE_DISCONNECT_COUNT: u32 = 2;
 pub(crate) struct HealthMonitor {
     next_check_at: Instant,
     previous_findings: Vec<Finding>,
-    /// When the alert of each present condition is due, or `None` once it is raised.
-    alert_times: BTreeMap<AlertKind, Option<Instant>>,
+    /// When the alert of each present condition and hub is due, or `None` once it is raised.
+    alert_times: BTreeMap<(AlertKind, HubId), Option<Instant>>,
     /// The disconnections from each hub since its link last opened.
     disconnect_counts: HashMap<HubId, u32>,
 }
@@ -69,13 +69,16 @@ impl HealthMonitor {
         let previous_times = std::mem::take(&mut self.alert_times);
         for (index, finding) in findings.iter().enumerate() {
             log_change(self.previous_findings.get(index), finding);
-            for &kind in finding.alerts {
+            let hubs = if finding.hubs.is_empty() { &[context.hub_id] } else { &finding.hubs[..] };
+            let keys =
+                finding.alerts.iter().flat_map(|&kind| hubs.iter().map(move |&hub| (kind, hub)));
+            for key @ (kind, _) in keys {
                 let delay = get_alert_delay(context, kind);
-                let mut due_at = previous_times.get(&kind).copied().unwrap_or(Some(now + delay));
+                let mut due_at = previous_times.get(&key).copied().unwrap_or(Some(now + delay));
                 if due_at.take_if(|due_at| *due_at <= now).is_some() {
                     context.raise_alert(kind, None, finding.message.clone());
                 }
-                self.alert_times.insert(kind, due_at);
+                self.alert_times.insert(key, due_at);
             }
         }
         self.previous_findings = findings;

@@ -13,32 +13,40 @@ const ALERT_INTERVAL: Duration = Duration::from_mins(1);
 
 #[derive(Default)]
 pub(crate) struct NodeRestoreAlerts {
-    /// Only the hub's operator can add a key, by issuing an invitation.
+    /// The invitations that had an alert within `ALERT_INTERVAL`.
     next_alert_times: HashMap<InvitationId, Instant>,
 }
 
 impl NodeRestoreAlerts {
     pub fn handle_event(&mut self, context: &mut Context, witness: &Witness, event: &Event) {
-        if let Event::LogExtended { agent, home, ref events, source: LogSource::Local } = *event
-            && home == context.hub_id
+        let now = context.io.now.monotonic;
+        // A node sends its rotation to every cosigner, so an acting primary may hear it from another.
+        if let Event::LogExtended { agent, home, ref events, source } = *event
+            && match home == context.hub_id {
+                true => source == LogSource::Local,
+                false => {
+                    witness.is_primary(home)
+                        && (source != LogSource::CatchUp || witness.is_current_in(home))
+                }
+            }
             && let Some(rotation) =
                 events.iter().find(|event| event.claims_reason(RotationReason::Restored))
             && let Some((_, Some(invitation))) = witness.find_invitation(context, agent, home)
-            && let next_alert_at = self.next_alert_times.entry(invitation).or_default()
-            && *next_alert_at <= context.io.now.monotonic
+            && self.next_alert_times.get(&invitation).is_none_or(|time| *time <= now)
             && rotation.verify_statement().is_some()
         {
-            *next_alert_at = context.io.now.monotonic + ALERT_INTERVAL;
-            let detail = "a node came back with an older state; its agents rotate and end their \
-                          tasks, starting with this one";
-            let (kind, invitation) = (AlertKind::Restored, Some(invitation));
-            context.alerts.raise_for_invitation(
-                context.io,
-                kind,
-                Some(agent),
-                invitation,
-                detail.into(),
+            self.next_alert_times.retain(|_, time| *time > now);
+            self.next_alert_times.insert(invitation, now + ALERT_INTERVAL);
+            let node = match home == context.hub_id {
+                true => "a node".to_owned(),
+                false => format!("a node of {}", context.federation.format_hub_name(home)),
+            };
+            let detail = format!(
+                "{node} came back with an older state; its agents rotate and end their tasks, \
+                 starting with this one"
             );
+            let (kind, invitation) = (AlertKind::Restored, Some(invitation));
+            context.alerts.raise_for_invitation(context.io, kind, Some(agent), invitation, detail);
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use zoweave_protocol::{AlertKind, Federation};
 
-use super::{CheckResult, Condition, format_hub_names};
+use super::{CheckResult, Condition, Finding, format_hub_names};
 use crate::views::ViewStatus;
 
 const NO_PRIMARY: Condition = Condition::error(
@@ -50,13 +50,19 @@ fn check_missing_log(status: &ViewStatus, federation: &Federation) -> Option<Che
     })
 }
 
-pub(super) fn check_guest_groups(others: &[ViewStatus], federation: &Federation) -> CheckResult {
-    if let Some(result) = others.iter().find_map(|status| check_missing_log(status, federation)) {
-        return (Some(ACTING_PRIMARY), result.1);
-    }
-    let homes = others.iter().filter(|status| status.is_serving).map(|status| &status.home);
-    match format_hub_names(federation, homes) {
-        names if names.is_empty() => (None, "this hub serves no other hub's agents".to_owned()),
-        names => (Some(ACTING_PRIMARY), format!("this hub serves the agents of {names}")),
-    }
+pub(super) fn check_guest_groups(others: &[ViewStatus], federation: &Federation) -> Finding {
+    let hubs =
+        Vec::from_iter(others.iter().filter(|status| status.is_serving).map(|status| status.home));
+    let mut messages = Vec::from_iter(
+        others.iter().filter_map(|status| Some(check_missing_log(status, federation)?.1)),
+    );
+    let complete_groups =
+        others.iter().filter(|status| status.is_serving && status.awaited_members.is_empty());
+    let names = format_hub_names(federation, complete_groups.map(|status| &status.home));
+    messages.extend((!names.is_empty()).then(|| format!("this hub serves the agents of {names}")));
+    let result = match hubs.is_empty() {
+        true => (None, "this hub serves no other hub's agents".to_owned()),
+        false => (Some(ACTING_PRIMARY), messages.join("; ")),
+    };
+    Finding { hubs, ..Finding::new("failover", result) }
 }

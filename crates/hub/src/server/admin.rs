@@ -82,8 +82,11 @@ async fn check_readiness(
 }
 
 async fn collect_metrics(state: State<Arc<AdminState>>) -> Result<Metrics, AdminError> {
-    let status = run_command!(state, Command::GetStatus, Status)?;
-    Ok(build_metrics(&state.directory.common, &status))
+    let config = &state.directory.common;
+    match run_command!(state, Command::GetStatus, Status) {
+        Err(AdminError::Unavailable(RequestError::DiskFull)) => Ok(Metrics::for_full_disk(config)),
+        status => Ok(build_metrics(config, &*status?)),
+    }
 }
 
 async fn revoke_invitation(

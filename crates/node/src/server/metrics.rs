@@ -2,9 +2,9 @@
 
 use axum::http::StatusCode;
 use zoweave_client::types::NodeStatus;
-use zoweave_runtime::Handle;
 use zoweave_runtime::config::CommonConfig;
 use zoweave_runtime::monitoring::Metrics;
+use zoweave_runtime::{Handle, RequestError};
 
 use crate::command::{IdentityCommand, MonitoringCommand};
 use crate::statistics::NodeStatistics;
@@ -27,6 +27,7 @@ pub(super) async fn collect_metrics(
             Ok(metrics)
         }
         Ok(_) => Err((StatusCode::SERVICE_UNAVAILABLE, "the node is stopping".to_owned())),
+        Err(RequestError::DiskFull) => Ok(Metrics::for_full_disk(&config)),
         Err(error) => Err((StatusCode::SERVICE_UNAVAILABLE, error.to_string())),
     }
 }

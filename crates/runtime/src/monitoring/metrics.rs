@@ -25,17 +25,9 @@ pub struct Metrics(Registry);
 impl Metrics {
     /// Starts with the metrics that hubs and nodes share.
     pub fn new(config: &CommonConfig, driver: &DriverStatistics, alerts: &AlertStatistics) -> Self {
-        let mut metrics = Self(Registry::with_prefix("zoweave"));
-        let version = [(env!("CARGO_PKG_VERSION"), 1)];
-        metrics.add_gauges("build_info", "The running version", "version", version);
+        let mut metrics = Self::measure_process(config);
         metrics.add_histogram("commit", "Time to make a commit durable", driver.commit_latency);
         metrics.add_histogram("step", "Time of one state machine step", driver.step_duration);
-        let dropped_count = crate::logging::count_dropped_lines();
-        metrics.add_counter(
-            "dropped_log_lines",
-            "Log lines that stderr did not accept",
-            dropped_count,
-        );
         let raised = alerts.raised_counts.iter().map(|(kind, count)| (kind.as_str(), *count));
         metrics.add_counters("alerts", "Alerts raised", "kind", raised);
         metrics.add_gauges(
@@ -46,6 +38,26 @@ impl Metrics {
         );
         let pending_count = config.alert_webhook.as_ref().map_or(0, |_| alerts.undelivered_count);
         metrics.add_gauge("webhook_pending_alerts", "Alerts awaiting the webhook", pending_count);
+        metrics
+    }
+
+    /// Returns what is known while the state machine refuses commands for lack of disk space.
+    pub fn for_full_disk(config: &CommonConfig) -> Self {
+        let mut metrics = Self::measure_process(config);
+        metrics.add_gauge("ready", "1 if /readyz succeeds", false);
+        metrics
+    }
+
+    fn measure_process(config: &CommonConfig) -> Self {
+        let mut metrics = Self(Registry::with_prefix("zoweave"));
+        let version = [(env!("CARGO_PKG_VERSION"), 1)];
+        metrics.add_gauges("build_info", "The running version", "version", version);
+        let dropped_count = crate::logging::count_dropped_lines();
+        metrics.add_counter(
+            "dropped_log_lines",
+            "Log lines that stderr did not accept",
+            dropped_count,
+        );
         if let Ok(disk) = DiskSpace::measure(&config.data_directory) {
             metrics.add_gauge("disk_available_bytes", "Free data disk space", disk.available_bytes);
             metrics.add_gauge("disk_size_bytes", "Size of the data disk", disk.total_bytes);

@@ -268,6 +268,9 @@ impl Proposer {
             (&GroupReply::RenewalCosigned { signature, .. }, Role::Home(home)) => {
                 home.renewals.handle_answer(context, group, peer, request_id, signature);
             }
+            (GroupReply::TipsChecked { .. }, Role::Home(_)) => {
+                self.progress.record_probe_answer(peer)
+            }
             (&GroupReply::TipsChecked { superseded }, Role::Acting(acting)) => {
                 acting.tip_checks.handle_answer(context, replica, peer, request_id, superseded);
             }
@@ -362,6 +365,9 @@ impl Proposer {
             home.alerts.flush(context, replica, self.is_current);
         }
         self.progress.detect_stall(now, self.count_proposals() > 0);
+        if matches!(self.role, Role::Home(_)) {
+            self.progress.probe_cosigners(context, &replica.group);
+        }
     }
 
     pub fn next_timeout(&self, replica: &Replica) -> Option<Instant> {

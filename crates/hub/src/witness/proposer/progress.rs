@@ -5,10 +5,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use zoweave_protocol::wire::federation::{CosignerState, RoundReport};
+use zoweave_protocol::wire::group::GroupRequest;
 use zoweave_protocol::{Group, HubId, Instant, Timestamp};
 use zoweave_runtime::scheduling::RoundTripEstimator;
 
 use crate::Context;
+use crate::witness::frames::send_request;
 
 /// Two round trips between continents fit. A slower round has waited for a cosigner to return.
 pub(super) const MAX_ROUND_DURATION: Duration = Duration::from_secs(1);
@@ -21,6 +23,8 @@ pub(in crate::witness) struct RoundProgress {
     /// Since when entries have waited without any round completing.
     waiting_since: Option<Instant>,
     is_stalled: bool,
+    /// Whether a proposal was sent since the last probe.
+    needs_probe: bool,
     /// Each cosigner's latest answer on its current link.
     answers: BTreeMap<HubId, CosignerAnswer>,
 }
@@ -60,6 +64,7 @@ impl RoundProgress {
     }
 
     pub(super) fn record_proposal(&mut self, now: Instant) {
+        self.needs_probe = true;
         for answer in self.answers.values_mut() {
             answer.next_proposed_at.get_or_insert(now);
         }
@@ -67,6 +72,22 @@ impl RoundProgress {
 
     pub(super) fn record_answer(&mut self, cosigner: HubId, state: CosignerState) {
         self.answers.insert(cosigner, CosignerAnswer { state, next_proposed_at: None });
+    }
+
+    /// A cosigner answers no proposal with a new tip until `t - 1` others confirm that tip. So during
+    /// a stall, an empty tip check shows which cosigners are able to sign.
+    pub(super) fn probe_cosigners(&mut self, context: &mut Context, group: &Group) {
+        if self.is_stalled && std::mem::take(&mut self.needs_probe) {
+            for &cosigner in &group.cosigners {
+                send_request(context, group, cosigner, 0, GroupRequest::CheckTips(Vec::new()));
+            }
+        }
+    }
+
+    /// The answer says nothing about the cosigner's clock, so an earlier mismatch stays.
+    pub(super) fn record_probe_answer(&mut self, cosigner: HubId) {
+        let state = self.answers.get(&cosigner).map(|answer| answer.state);
+        self.record_answer(cosigner, state.unwrap_or(CosignerState::Signing));
     }
 
     /// Ignores the rejection of a round that aged while `cosigner` was paused.
@@ -87,6 +108,7 @@ impl RoundProgress {
     /// A new link can lead to a new process, which has not caught up.
     pub(super) fn discard_answer(&mut self, cosigner: HubId) {
         self.answers.remove(&cosigner);
+        self.needs_probe = true;
     }
 
     pub(super) fn record_completion(&mut self, duration: Duration) {
