@@ -9,6 +9,8 @@ pub const MAX_NOTICE_TTL: Duration = Duration::from_hours(6);
 /// Bounds how long mailboxes and deduplication records are kept.
 pub const MAX_MESSAGE_TTL: Duration = Duration::from_hours(7 * 24);
 
+/// Below this, the default `max_clock_skew` is less than a round can take.
+const MIN_NOTICE_TTL: Duration = Duration::from_secs(6);
 const DEFAULT_MAX_CLOCK_SKEW: Duration = Duration::from_mins(5);
 const DEFAULT_RECOVERY_TIMEOUT: Duration = Duration::from_mins(15);
 const DEFAULT_MESSAGE_TTL: Duration = Duration::from_hours(24);
@@ -35,16 +37,19 @@ pub struct SettingOverrides {
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{name} = {} must be above 0s and at most {}", format_duration(*value), format_duration(*maximum))]
-pub struct SettingError {
-    pub name: &'static str,
-    pub value: Duration,
-    pub maximum: Duration,
+pub enum SettingError {
+    #[error("{name} = {} must be above 0s and at most {}", format_duration(*value), format_duration(*maximum))]
+    OutOfRange { name: &'static str, value: Duration, maximum: Duration },
+    #[error("notice_ttl = {} must be at least {}", format_duration(*.0), format_duration(MIN_NOTICE_TTL))]
+    ShortNoticeTtl(Duration),
 }
 
 impl Settings {
     pub fn new(overrides: SettingOverrides) -> Result<Self, SettingError> {
         let notice_ttl = overrides.notice_ttl.unwrap_or(MAX_NOTICE_TTL);
+        if notice_ttl < MIN_NOTICE_TTL {
+            return Err(SettingError::ShortNoticeTtl(notice_ttl));
+        }
         let max_clock_skew =
             overrides.max_clock_skew.unwrap_or(DEFAULT_MAX_CLOCK_SKEW.min(notice_ttl / 6));
         let recovery_timeout = overrides.recovery_timeout.unwrap_or(DEFAULT_RECOVERY_TIMEOUT);
@@ -58,7 +63,7 @@ impl Settings {
             ("message_ttl", message_ttl, MAX_MESSAGE_TTL),
         ] {
             if value.is_zero() || value > maximum {
-                return Err(SettingError { name, value, maximum });
+                return Err(SettingError::OutOfRange { name, value, maximum });
             }
         }
         Ok(Self { notice_ttl, max_clock_skew, recovery_timeout, message_ttl })

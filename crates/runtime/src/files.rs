@@ -1,10 +1,11 @@
 //! Small durable files: configuration, descriptors and secrets. Errors name the path.
 
-use std::fs::{DirBuilder, File, OpenOptions};
+use std::fs::{DirBuilder, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use tempfile::{NamedTempFile, TempPath};
 use zeroize::Zeroizing;
 
 /// Reads a UTF-8 file, without its byte order mark and surrounding whitespace.
@@ -27,10 +28,11 @@ pub fn rename_durably(source: &Path, target: &Path) -> io::Result<()> {
     sync_parent_directory(target)
 }
 
-/// Creates a file with mode 0600 that holds one line. It never overwrites an existing secret.
+/// Creates a file with mode 0600 that holds one line. It never overwrites an existing secret,
+/// and a crash leaves the whole file or none.
 pub fn create_secret_file(path: &Path, secret: &str) -> io::Result<()> {
-    (OpenOptions::new().write(true).create_new(true).mode(0o600).open(path))
-        .and_then(|file| write_and_sync(file, Zeroizing::new(format!("{secret}\n")).as_bytes()))
+    write_temporary_secret(path, secret)
+        .and_then(|file| Ok(file.persist_noclobber(path)?))
         .map_err(add_context("create", path))?;
     sync_parent_directory(path)
 }
@@ -38,10 +40,10 @@ pub fn create_secret_file(path: &Path, secret: &str) -> io::Result<()> {
 /// Replaces the secret file that `path` resolves to, so that a crash leaves one whole version.
 pub fn replace_secret_file(path: &Path, secret: &str) -> io::Result<()> {
     let path = path.canonicalize().map_err(add_context("resolve", path))?;
-    let temporary_path = path.with_added_extension(format!("{:08x}.tmp", rand::random::<u32>()));
-    create_secret_file(&temporary_path, secret)
-        .and_then(|()| rename_durably(&temporary_path, &path))
-        .inspect_err(|_| drop(std::fs::remove_file(&temporary_path)))
+    write_temporary_secret(&path, secret)
+        .and_then(|file| Ok(file.persist(&path)?))
+        .map_err(add_context("write", &path))?;
+    sync_parent_directory(&path)
 }
 
 /// Creates a secret file with 32 random bytes in hexadecimal, for a key seed or a bearer token.
@@ -55,6 +57,10 @@ pub fn create_seed_file(path: &Path) -> io::Result<[u8; 32]> {
 pub fn adopt_or_create_seed_file(path: &Path) -> io::Result<()> {
     match std::fs::set_permissions(path, PermissionsExt::from_mode(0o600)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => create_seed_file(path).map(drop),
+        Ok(()) if path.metadata()?.len() == 0 => Err(io::Error::other(format!(
+            "{} is empty; put the secret there, or delete the file to generate a new one",
+            path.display()
+        ))),
         result => result.map_err(add_context("restrict access to", path)),
     }
 }
@@ -93,7 +99,7 @@ pub fn list_json_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
 
 /// Makes the creation, removal or renaming of `path` durable.
 pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
-    let parent = path.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new("."));
+    let parent = get_parent_directory(path);
     File::open(parent)
         .and_then(|directory| directory.sync_all())
         .map_err(add_context("sync", parent))
@@ -104,6 +110,17 @@ pub fn add_context(action: &str, path: &Path) -> impl FnOnce(io::Error) -> io::E
     move |error| {
         io::Error::new(error.kind(), format!("cannot {action} {}: {error}", path.display()))
     }
+}
+
+fn get_parent_directory(path: &Path) -> &Path {
+    path.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new("."))
+}
+
+/// Writes a file with mode 0600 beside `path`. Dropping the result deletes it.
+fn write_temporary_secret(path: &Path, secret: &str) -> io::Result<TempPath> {
+    let (file, temporary_path) = NamedTempFile::new_in(get_parent_directory(path))?.into_parts();
+    write_and_sync(file, Zeroizing::new(format!("{secret}\n")).as_bytes())?;
+    Ok(temporary_path)
 }
 
 fn write_and_sync(mut file: File, contents: &[u8]) -> io::Result<()> {

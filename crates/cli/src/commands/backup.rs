@@ -14,7 +14,7 @@ use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tempfile::TempDir;
-use zoweave_protocol::{HubId, OwnerTag, Timestamp};
+use zoweave_protocol::{Digest, HubId, OwnerTag, Timestamp, codec};
 use zoweave_runtime::files;
 use zoweave_runtime::store::disk;
 
@@ -67,9 +67,18 @@ pub enum Owner {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Manifest {
     owner: Owner,
     created_at: Timestamp,
+    /// Absent before release 0.3.
+    checksum: Option<Digest>,
+}
+
+impl Manifest {
+    fn compute_checksum(&self) -> Digest {
+        Digest::hash_bytes(&codec::encode(&(&self.owner, self.created_at)))
+    }
 }
 
 impl BackupCommand {
@@ -80,7 +89,7 @@ impl BackupCommand {
         let format_version = disk::verify_store(&backup).with_context(describe_failure)?;
 
         let mut text = format!("{} is intact, in store format {format_version}.", backup.display());
-        if let Some(Manifest { owner, created_at }) = &manifest {
+        if let Some(Manifest { owner, created_at, .. }) = &manifest {
             text += &format!(" It is a backup of {owner} from {created_at}.");
         }
         let (owner, created_at) =
@@ -95,7 +104,8 @@ impl BackupArguments {
     pub fn create_backup(&self, owner: Owner, data_directory: &Path, output: Output) -> Result<()> {
         let backup = self.backup.display();
         ensure!(!self.backup.try_exists()?, "{backup} already exists; name a new directory");
-        let manifest = Manifest { owner, created_at: SystemTime::now().into() };
+        let mut manifest = Manifest { owner, created_at: SystemTime::now().into(), checksum: None };
+        manifest.checksum = Some(manifest.compute_checksum());
         let staging = create_staging_directory(&self.backup)?;
         disk::copy_store(data_directory, staging.path(), disk::CopySource::DataDirectory)
             .with_context(|| format!("cannot create {backup}"))?;
@@ -177,8 +187,17 @@ impl std::fmt::Display for Owner {
 /// A volume snapshot has no manifest.
 fn read_manifest(backup: &Path) -> Result<Option<Manifest>> {
     let path = backup.join(MANIFEST_FILE);
-    let parse_file = || serde_json::from_str(&files::read_text(&path)?).context(MANIFEST_FILE);
-    path.try_exists()?.then(parse_file).transpose()
+    let parse_file = || {
+        let manifest: Manifest = serde_json::from_str(&files::read_text(&path)?)?;
+        let is_intact =
+            manifest.checksum.is_none_or(|checksum| checksum == manifest.compute_checksum());
+        ensure!(
+            is_intact,
+            "it fails its checksum; if you know whose backup this is, delete this file"
+        );
+        Ok(manifest)
+    };
+    path.try_exists()?.then(parse_file).transpose().context(MANIFEST_FILE)
 }
 
 /// Copies `backup` to `staging`, and fails unless it belongs to `expected`.

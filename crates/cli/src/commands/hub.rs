@@ -1,6 +1,6 @@
 //! `zoweave hub`: operates a hub.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::NonZeroU16;
 use std::path::PathBuf;
 
@@ -75,7 +75,7 @@ pub struct InitArguments {
     /// Who runs the hub; cosigners are spread over other operators
     #[arg(long)]
     operator: String,
-    /// Where to accept TLS links [default: 0.0.0.0, with the port of --address]
+    /// Where to accept TLS links [default: 0.0.0.0, or [::] for an IPv6 --address, with its port]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
     /// What other hosts dial [default: the --listen address]
@@ -140,7 +140,10 @@ fn create_hub(arguments: InitArguments, output: Output) -> Result<()> {
         .with_context(|| {
             format!("address {address:?} must be HOST:PORT with a port from 1 to 65535")
         })?;
-    let listen = listen.unwrap_or((Ipv4Addr::UNSPECIFIED, port.get()).into());
+    let listen = listen.unwrap_or(match address.matches(':').count() {
+        1 => (Ipv4Addr::UNSPECIFIED, port.get()).into(),
+        _ => (Ipv6Addr::UNSPECIFIED, port.get()).into(),
+    });
 
     let (name, location) = (name.to_ascii_lowercase(), location.into());
     let hub = NewHub { name, operator, address, location, listen, admin_listen };

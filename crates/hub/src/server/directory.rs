@@ -9,6 +9,7 @@ use zoweave_protocol::invitation::InvitationId;
 use zoweave_protocol::{HubDescriptor, Invitation, SigningKey};
 use zoweave_runtime::config::{CommonConfig, ConfigError, ConfigFile};
 use zoweave_runtime::descriptors::DescriptorBudget;
+use zoweave_runtime::federation::load_archived_versions;
 use zoweave_runtime::files;
 
 use crate::HubConfig;
@@ -65,8 +66,7 @@ impl HubDirectory {
              listen = \"{listen}\"\n\
              admin_listen = \"{admin_listen}\"\n"
         );
-        files::replace_file(&path.join(Self::CONFIG_FILE), &config_text)?;
-        Self::load(path).map_err(io::Error::other)?.common.create_store()?;
+        CommonConfig::complete_directory(&path.join(Self::CONFIG_FILE), &config_text)?;
         Ok(descriptor)
     }
 
@@ -103,6 +103,7 @@ impl HubDirectory {
             directory_created_at: created_at
                 .ok()
                 .and_then(|time| time.duration_since(std::time::UNIX_EPOCH).ok()),
+            archived_federations: load_archived_versions(&self.common.federation_file),
             settings: self.common.settings,
             peer_addresses: self.common.peer_addresses.clone(),
             quotas: self.quotas,

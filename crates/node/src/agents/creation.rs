@@ -15,7 +15,9 @@ use crate::{Context, contacts};
 
 const CREATION: Job = Job("agent creation");
 /// A creation waits at least this long for the hub's list, however short its own wait is.
-const MIN_DISCOVERY_WAIT: Duration = Duration::from_secs(10);
+const MIN_DISCOVERY_WAIT: Duration = Duration::from_secs(1);
+/// Applies instead if the node has that list, or if the request names no wait.
+const MIN_CREATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) type Creations = Waiters<(), Creation>;
 
@@ -39,7 +41,10 @@ impl AgentCommands {
             return self.finish_creation(services, request, creation, None);
         }
         self.discovery.discover_agents(services, Some(request));
-        let deadline = services.context.io.now.monotonic + wait.max(MIN_DISCOVERY_WAIT);
+        let has_list = self.discovery.is_complete() && self.has_joined_hub;
+        let min_wait =
+            if has_list || wait.is_zero() { MIN_CREATION_TIMEOUT } else { MIN_DISCOVERY_WAIT };
+        let deadline = services.context.io.now.monotonic + wait.max(min_wait);
         self.creations.insert(request, Vec::new(), deadline, creation);
     }
 

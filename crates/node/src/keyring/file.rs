@@ -104,7 +104,7 @@ impl FileKeyring {
         lines
             .filter(|(_, line)| !line.trim().is_empty())
             .map(|(line_number, line)| {
-                serde_json::from_str(line).map_err(|_| KeyringError::MalformedJournal {
+                parse_entry(line).map_err(|_| KeyringError::MalformedJournal {
                     path: self.directory.join(file_name),
                     line_number,
                 })
@@ -124,7 +124,7 @@ impl FileKeyring {
         let kept = strip_partial_entry(&existing);
         let mut text = select_separator(kept).to_owned();
         for entry in entries {
-            text += &serde_json::to_string(entry).expect("a journal entry is serializable");
+            text += &format_entry(entry);
             text.push('\n');
         }
         self.write_tail(file_name, kept.len(), &text)
@@ -143,6 +143,25 @@ impl FileKeyring {
         };
         write().map_err(|error| KeyringError::Io { path: path.clone(), error })
     }
+}
+
+/// A configured invitation is written as an indented `invitation`, which earlier releases can read.
+fn format_entry(entry: &JournalEntry) -> String {
+    match entry {
+        JournalEntry::ConfiguredInvitation(invitation) => {
+            format!(" {}", format_entry(&JournalEntry::Invitation(invitation.clone())))
+        }
+        _ => serde_json::to_string(entry).expect("a journal entry is serializable"),
+    }
+}
+
+fn parse_entry(line: &str) -> serde_json::Result<JournalEntry> {
+    Ok(match serde_json::from_str(line)? {
+        JournalEntry::Invitation(invitation) if line.starts_with(' ') => {
+            JournalEntry::ConfiguredInvitation(invitation)
+        }
+        entry => entry,
+    })
 }
 
 /// Omits a last line that a crash cut short. Its event was never signed.

@@ -56,8 +56,7 @@ impl NodeDirectory {
         files::replace_file(&federation_path, &federation.file().to_json())?;
         let config_text =
             format!("# docs/configuration.md describes every key.\nlisten = \"{listen}\"\n");
-        files::replace_file(&path.join(Self::CONFIG_FILE), &config_text)?;
-        Self::load(path).map_err(io::Error::other)?.common.create_store()
+        CommonConfig::complete_directory(&path.join(Self::CONFIG_FILE), &config_text)
     }
 
     pub fn load(path: &Path) -> Result<Self, ConfigError> {

@@ -148,8 +148,13 @@ impl FederationFile {
             .map_err(FederationError::Malformed)
     }
 
+    /// Omits empty `locations`, which release 0.1 rejects. The binary encoding cannot omit a field.
     pub fn to_json(&self) -> String {
-        serde_json::to_string_pretty(self).expect("a federation file is serializable") + "\n"
+        let mut value = serde_json::to_value(self).expect("a federation file is serializable");
+        if let Some(fields) = value.as_object_mut().filter(|_| self.locations.is_empty()) {
+            fields.shift_remove("locations");
+        }
+        format!("{value:#}\n")
     }
 
     /// Adds hubs to a federation that has not run yet, and assigns all cosigners afresh.

@@ -26,6 +26,7 @@ fn errors_name_the_key() {
     for (text, expected) in [
         ("notice_tll = \"1h\"", "unknown key \"notice_tll\""),
         ("message_ttl = 5", "invalid value for message_ttl"),
+        ("notice_ttl = \"6ms\"", "notice_ttl = 6ms must be at least 6s"),
         ("notice_ttl = \"7h\"", "notice_ttl = 7h must be"),
     ] {
         let message = load_config(text).unwrap_err().to_string();

@@ -68,11 +68,11 @@ impl DataDirectory {
     }
 
     /// Writes a temporary file, and returns the function that durably renames it to `name`.
-    pub(super) fn prepare_replacement(
-        &self,
-        name: &str,
+    pub(super) fn prepare_replacement<'a>(
+        &'a self,
+        name: &'a str,
         contents: &[u8],
-    ) -> io::Result<impl FnOnce() -> io::Result<()>> {
+    ) -> io::Result<impl FnOnce() -> io::Result<()> + use<'a>> {
         let temporary_name = format!("{name}.tmp");
         let file = self.files.open_file(&temporary_name, OpenMode::Create)?;
         file.write_bytes(0, contents)?;
@@ -84,11 +84,7 @@ impl DataDirectory {
     }
 
     pub(super) fn read_format_version(&self) -> Result<u32, StoreError> {
-        let is_missing = |name| {
-            let result = self.files.open_file(name, OpenMode::Read);
-            result.is_err_and(|error| error.kind() == ErrorKind::NotFound)
-        };
-        if is_missing(FORMAT_FILE) && is_missing(MANIFEST_FILE) {
+        if self.is_missing(FORMAT_FILE) && self.is_missing(MANIFEST_FILE) {
             return Err(StoreError::NotFound { directory: self.files.path().into() });
         }
         let bytes = self.read_file(FORMAT_FILE)?;
@@ -103,7 +99,29 @@ impl DataDirectory {
     }
 
     pub(super) fn write_format_version(&self, version: u32) -> Result<(), StoreError> {
-        Ok(self.replace_file(FORMAT_FILE, (format_version_line(version) + "\n").as_bytes())?)
+        Ok(self.prepare_format_version(version)?()?)
+    }
+
+    fn prepare_format_version(&self, version: u32) -> io::Result<impl FnOnce() -> io::Result<()>> {
+        self.prepare_replacement(FORMAT_FILE, (format_version_line(version) + "\n").as_bytes())
+    }
+
+    /// Performs the last step of [`Self::complete_creation`], if a crash came just before it.
+    pub(super) fn resume_creation(&self) -> io::Result<()> {
+        let temporary_name = format!("{FORMAT_FILE}.tmp");
+        if self.is_missing(FORMAT_FILE)
+            && !self.is_missing(MANIFEST_FILE)
+            && !self.is_missing(&temporary_name)
+        {
+            self.files.rename_file(&temporary_name, FORMAT_FILE)?;
+            self.files.sync_names()?;
+        }
+        Ok(())
+    }
+
+    fn is_missing(&self, name: &str) -> bool {
+        let result = self.files.open_file(name, OpenMode::Read);
+        result.is_err_and(|error| error.kind() == ErrorKind::NotFound)
     }
 
     /// Writes an empty log, the manifest of `tree`, and then the format version.
@@ -116,8 +134,9 @@ impl DataDirectory {
         let marker = LogFile::create(self, 1)?;
         // A copy keeps the format of its source.
         tree.log_marker = (format_version >= 3).then_some(marker);
+        let rename_format_file = self.prepare_format_version(format_version)?;
         tree.write_manifest(self)?;
-        self.write_format_version(format_version)
+        Ok(rename_format_file()?)
     }
 
     pub(super) fn convert_read_error(&self, name: &str, error: io::Error) -> StoreError {

@@ -94,6 +94,7 @@ impl Drop for StoreLock {
 impl DataDirectory {
     /// As [`create_store`], without a lock.
     pub fn create_store(&self) -> Result<(), StoreError> {
+        self.resume_creation()?;
         match self.read_format_version() {
             Err(StoreError::NotFound { .. }) => {
                 self.complete_creation(Tree::default(), FORMAT_VERSION)
