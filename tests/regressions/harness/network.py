@@ -13,6 +13,8 @@ class Network:
     def __init__(self):
         self.blocked_pairs = set()
         self.delays = {}
+        # By pair: download_bytes_per_second, pause_interval_bytes and pause_seconds.
+        self.download_limits = {}
         self.replaced_ports = {}
         self.tasks = set()
         self.loop = asyncio.new_event_loop()
@@ -27,9 +29,18 @@ class Network:
                 await asyncio.sleep(0.05)
             writer.close()
 
-        async def forward_bytes(reader, writer):
+        async def forward_bytes(reader, writer, limits):
+            byte_count = 0
             try:
-                while (data := await reader.read(1 << 18)) and pair not in self.blocked_pairs:
+                while (
+                    data := await reader.read(1 << 14 if pair in limits else 1 << 18)
+                ) and pair not in self.blocked_pairs:
+                    if pair in limits:
+                        rate, pause_interval_bytes, pause_seconds = limits[pair]
+                        pause_count, byte_count = divmod(
+                            byte_count + len(data), pause_interval_bytes
+                        )
+                        await asyncio.sleep(len(data) / rate + pause_count * pause_seconds)
                     if delay := self.delays.get(pair):
                         await asyncio.sleep(delay)
                     writer.write(data)
@@ -49,7 +60,8 @@ class Network:
             except OSError:
                 return writer.close()
             await asyncio.gather(
-                forward_bytes(reader, upstream[1]), forward_bytes(upstream[0], writer)
+                forward_bytes(reader, upstream[1], {}),
+                forward_bytes(upstream[0], writer, self.download_limits),
             )
 
         server = asyncio.start_server(handle_connection, "127.0.0.1", listen_port)

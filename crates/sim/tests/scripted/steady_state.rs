@@ -75,3 +75,24 @@ fn frequent_view_changes_do_not_keep_expired_claims() {
     });
     assert!(late <= early + early / 10, "early={early}, late={late}");
 }
+
+#[test]
+#[should_panic(expected = "bug 7.15: the store grows")]
+fn store_of_a_node_does_not_grow_with_its_peers_rotations() {
+    let mut simulation =
+        Simulation::start(Options { hub_count: 2, node_hubs: vec![0, 1], ..Options::default() });
+    let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
+    let [_, early, _, late] = [1, 2, 3, 4].map(|month: i64| {
+        for _ in 0..20 {
+            simulation.rotate_agent(&alice, Default::default());
+        }
+        let message = simulation.send_message(&alice, &bob, "hello");
+        simulation.assert_delivered(message);
+        simulation
+            .hosts()
+            .for_each(|host| simulation.set_clock_offset(host, month * 30 * 86_400_000));
+        simulation.run_for(WARM_UP_TIME);
+        measure_store(&mut simulation, Host::Node(1))
+    });
+    assert!(late <= early + early / 10, "bug 7.15: the store grows from {early} to {late} bytes");
+}

@@ -285,3 +285,18 @@ fn report_beyond_the_share_is_broadcast_by_the_group_of_the_forked_agent() {
 
     assert!(has_evidence(&mut simulation, carol.id));
 }
+
+#[test]
+#[should_panic(expected = "bug 7.14: the peer misses an emergency rotation")]
+fn emergency_rotation_is_broadcast_after_a_flood_from_its_invitation() {
+    let (mut simulation, alice, _) = start_with_small_quota();
+    assert!(is_rotation_pushed(&mut simulation, &alice, RotateRequest::emergency(false)));
+    let flooder = simulation.create_agent(alice.node, "flooder");
+
+    exhaust_shares(&mut simulation, &flooder);
+
+    assert!(
+        is_rotation_pushed(&mut simulation, &alice, RotateRequest::emergency(false)),
+        "bug 7.14: the peer misses an emergency rotation"
+    );
+}

@@ -126,3 +126,21 @@ fn sender_that_fills_an_inbox_does_not_delay_another_sender() {
     simulation.assert_delivered(message);
     assert!(list_handled_payloads(&simulation, 1)[..3].contains(&"urgent"));
 }
+
+#[test]
+#[should_panic(expected = "bug 7.7: the idle queue is refused")]
+fn overloaded_queue_causes_no_backpressure_for_another_queue() {
+    let (mut simulation, alice, bob) = start_pair_with_inbox_capacity(2000);
+    simulation.timing_mut().handler_duration =
+        Duration::from_millis(30)..=Duration::from_millis(40);
+    let request = SendRequest::new(bob.address, "load");
+    for _ in 0..150 {
+        send_burst(&mut simulation, &alice, &request, 50);
+        simulation.run_for(Duration::from_millis(10));
+    }
+    assert!(send_burst(&mut simulation, &alice, &request, 200) < 200);
+
+    let request = SendRequest { queue: Some("urgent".parse().unwrap()), ..request };
+    let accepted_count = send_burst(&mut simulation, &alice, &request, 200);
+    assert_eq!(accepted_count, 200, "bug 7.7: the idle queue is refused");
+}

@@ -187,3 +187,29 @@ fn address_with_a_wrong_hub_fails_no_correctly_addressed_message() {
         assert_eq!(list_handled_payloads(&simulation, 1).last(), Some(&"correct"), "{wrong_hub}");
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 7.13: a message that no handler saw fails")]
+fn claim_whose_confirmation_was_in_transit_survives_a_restore() {
+    let (mut simulation, alice, bob) = start_pair();
+    let first_message = simulation.send_message(&alice, &bob, "first");
+    simulation.assert_delivered(first_message);
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    simulation.run_for(Duration::from_mins(1));
+    let backup = simulation.take_backup(BOB_NODE).with_restore_mark();
+    let message = simulation.send_message(&alice, &bob, "second");
+    simulation.run_for(SETTLE_TIME);
+    simulation.timing_mut().link_latency = Duration::from_millis(150)..=Duration::from_millis(150);
+    simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+    // The claim has reached the primary, and its confirmation has not returned.
+    simulation.run_for(Duration::from_millis(250));
+    assert_eq!(simulation.history().count_handler_runs(message), 0);
+
+    restore_node(&mut simulation, &bob, &backup);
+
+    let failure = simulation.wait_for_outcome(message).failure.map(|failure| failure.reason);
+    assert!(
+        failure != Some(FailureReason::OutcomeUnknown),
+        "bug 7.13: a message that no handler saw fails"
+    );
+}
