@@ -23,6 +23,8 @@ is signed with them, so 0.1 cannot run on it; the runbook says so.
 ## Tests
 
 In `tests/regressions/test_commands.py`: `test_files_outside_the_store_have_only_fields_that_earlier_releases_accept`.
+In a run that is not part of the suite, three hubs and a node went back to 0.2 and to 0.1 after a federation change, a move and an
+emergency rotation, and then delivered a message.
 
 ## Cost
 

@@ -8,7 +8,7 @@ An independent model that read the code.
 
 ## Symptom
 
-A process started with `notice_ttl = "6ms"`, a slip for `"6m"`.
+A process started with `notice_ttl = "6ms"`, a slip for `"6m"`. It reported that it was ready, and delivered no mail.
 
 ## Cause
 
