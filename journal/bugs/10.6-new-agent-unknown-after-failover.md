@@ -26,3 +26,7 @@ answers `withheld` instead of `unknown` for 10 s after each catch-up.
 ## Cost
 
 Mail to a wrong identifier fails up to 10 s later after a restart of its hub.
+
+## Replaced tests
+
+`recovering_home_hub_signs_only_for_prioritized_agents` expected `unknown` right after the catch-up. It now expects `withheld` then, and `unknown` 10 s later.

@@ -1,5 +1,7 @@
 //! A restored home hub serves single agents while its pulls are incomplete.
 
+use std::time::Duration;
+
 use zoweave_protocol::key_log::RotationKind;
 use zoweave_protocol::mutation::Rule;
 use zoweave_protocol::wire::group::{GroupBody, GroupReply};
@@ -43,6 +45,8 @@ fn recovering_home_hub_signs_only_for_prioritized_agents() {
     network.release_frames();
     network.run_until_settled();
     assert_eq!(network.get_notice_tip(0, agents[1].id), Some(agents[1].tip()));
+    assert_eq!(network.get_agent_status(AgentId::MAX), AgentStatus::Withheld);
+    network.run_for(Duration::from_secs(10));
     assert_eq!(network.get_agent_status(AgentId::MAX), AgentStatus::Unknown);
 }
 
