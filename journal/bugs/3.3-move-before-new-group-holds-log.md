@@ -29,6 +29,11 @@ separate from the pending rotation, so it never delays an emergency rotation. If
 
 One more login and round per moved agent. A move that fails after its preparation leaves an unused entry in the new group.
 
+## Failed attempts and wrong guesses
+
+The old hub's receipts reach the new hub after the prepared log, and it took a recovery rotation that gained a receipt for a new one, so it raised a
+false `restored`. The audit found it. Only a rotation that names the group's hub counts now, as `new_hub_raises_no_alert_for_a_restore_before_the_move` shows.
+
 ## Replaced tests
 
 - `key_that_was_revoked_before_the_first_attach_at_the_new_hub_gets_no_notice` and `back_up_during_change` blocked all logins. They now pass the preparation. The assertions are the same.

@@ -3,13 +3,18 @@
 use std::time::Duration;
 
 use zoweave_protocol::collections::HashMap;
-use zoweave_protocol::{AlertKind, Instant, InvitationId, RotationReason};
+use zoweave_protocol::{AlertKind, HubId, Instant, InvitationId, KeyEvent, RotationReason};
 
 use crate::witness::{LogSource, Witness};
 use crate::{Context, Event};
 
 /// A restore rotates every agent of the node, and raises one alert.
 const ALERT_INTERVAL: Duration = Duration::from_mins(1);
+
+/// After a move, the former hub's receipts also change the rotations that it has witnessed.
+fn is_recovery_rotation_at_hub(event: &KeyEvent, home: HubId) -> bool {
+    event.home_hub() == home && event.claims_reason(RotationReason::Restored)
+}
 
 #[derive(Default)]
 pub(crate) struct NodeRestoreAlerts {
@@ -30,7 +35,7 @@ impl NodeRestoreAlerts {
                 }
             }
             && let Some(rotation) =
-                events.iter().find(|event| event.claims_reason(RotationReason::Restored))
+                events.iter().find(|event| is_recovery_rotation_at_hub(event, home))
             && let Some((_, Some(invitation))) = witness.find_invitation(context, agent, home)
             && self.next_alert_times.get(&invitation).is_none_or(|time| *time <= now)
             && rotation.verify_statement().is_some()

@@ -1,6 +1,6 @@
 //! Moves to a hub whose group shares few members with the old one.
 
-use super::moves::build_move;
+use super::moves::{build_move, move_agent};
 use super::*;
 
 /// Returns `alice` at hub 0, and the hub outside her group whose own group overlaps it least.
@@ -72,4 +72,29 @@ fn move_is_not_signed_if_the_new_hub_crashes_before_its_group_stores_the_log() {
     assert_eq!(results[0].as_ref().unwrap_err().code, ErrorCode::Unavailable);
     let info = simulation.get_agent_info(&alice);
     assert_eq!((info.state, info.tip.sequence_number), (AgentState::Attached, 0));
+}
+
+#[test]
+fn new_hub_raises_no_alert_for_a_restore_before_the_move() {
+    let (mut simulation, alice, bob) = start_with_agents();
+    let backup = simulation.take_backup(NODE);
+    assert_messages_flow(&mut simulation, &alice, &bob);
+    simulation.restore_host(NODE, &backup);
+    assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).fence, 1);
+
+    move_agent(&mut simulation, &alice, 3);
+    assert_messages_flow(&mut simulation, &alice, &bob);
+    assert_eq!(list_alert_kinds(&simulation, Host::Hub(3)), []);
+
+    // The first hub still has an attachment from before this restore.
+    simulation.restore_host(NODE, &backup);
+    assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).fence, 4);
+    simulation.run_for(61 * SECOND);
+    move_agent(&mut simulation, &alice, 0);
+    assert_messages_flow(&mut simulation, &alice, &bob);
+    let alerts = simulation.history().list_alerts().into_iter();
+    let alerting_hubs = alerts
+        .filter(|(host, alert)| *host != NODE && alert.kind == AlertKind::Restored)
+        .map(|(host, _)| host);
+    assert_eq!(Vec::from_iter(alerting_hubs), [HUB, Host::Hub(3)]);
 }
