@@ -26,3 +26,8 @@ In `crates/sim/tests/scripted/identity/group_restores.rs`: `mail_waits_for_an_ag
 ## Cost
 
 Mail to a wrong identifier at such a hub fails late, or expires.
+
+## Replaced tests
+
+The audit expected `unknown_recipient` for an unknown agent after a restore of all hubs. That probe now runs at the end of the `failover` scenario, which
+restores no group, and a second probe expects `unverifiable` after the restore of all hubs.

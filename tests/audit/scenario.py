@@ -35,7 +35,7 @@ from audit.harness.scanning import scan_files
 from audit.history import get_time_ms
 from audit.settings import HUB_COUNT
 from audit.workload.load import Load
-from audit.workload.probes import probe_api
+from audit.workload.probes import probe_api, probe_unknown_recipient
 
 SCENARIOS = ("general", "failover")
 HOME_HUB_INDEXES = (0, 1, 2, 0)
@@ -188,6 +188,7 @@ async def _run_failover_scenario(federation: Federation, options: Options) -> No
             await _inject_faults(context, options, FAILOVER_OUTAGES, EXTRA_OUTAGES, duration_s / 2)
         environment.add_record("lossless_phase", started_at)
         await _finish_load(context)
+    await probe_unknown_recipient(federation)
     await _stop_federation(federation)
 
 

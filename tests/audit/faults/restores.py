@@ -9,6 +9,7 @@ from audit.faults.outages import partition_processes, restart_process
 from audit.harness.process import Backup, Process
 from audit.harness.waiting import repeat_until
 from audit.history import get_time_ms
+from audit.workload.probes import probe_lookup_in_restored_group
 
 
 async def restore_process(process: Process, backup: Backup) -> None:
@@ -70,6 +71,7 @@ async def restore_all_hubs(context: Context) -> None:
         await _restore_together(federation.hubs, context.random)
         await federation.home_hubs[agent.node].call_until_success("/readyz")
         await federation.resolve_agent(agent)
+    await probe_lookup_in_restored_group(federation)
 
 
 async def overlap_faults(context: Context) -> None:

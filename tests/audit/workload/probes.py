@@ -1,13 +1,16 @@
 """Single calls whose answer docs/api.md or a runbook specifies."""
 
+import json
 from typing import Any
 
-from audit.harness.federation import Agent, Federation, create_agent
+from audit.harness.federation import FEDERATION_FILE, Agent, Federation, create_agent
+from audit.harness.waiting import repeat_until
 from audit.history import JsonObject
 from audit.settings import PROGRESS_TIMEOUT_S
 
 MAX_PAYLOAD_SIZE = 16 * 1024 * 1024
 MAX_TTL_MS = 7 * 86_400_000
+UNKNOWN_ADDRESS = f"E{'A' * 43}@hub-1"
 
 
 async def probe_api(federation: Federation) -> None:
@@ -18,6 +21,31 @@ async def probe_api(federation: Federation) -> None:
     await _probe_limits(sender, request)
     await _probe_outcomes(sender, recipient, request)
     await _probe_tokens(sender, federation.get_agents(sender.node)[0], request)
+
+
+async def probe_unknown_recipient(federation: Federation) -> None:
+    """Send to an unknown agent. Its hub's group must not have been restored."""
+    sender = await create_agent(federation.nodes[0], "probe-sender")
+    outcome = await sender.node.call_until_success(
+        f"{sender.path}/messages?wait_ms={PROGRESS_TIMEOUT_S * 1000}",
+        {"to": UNKNOWN_ADDRESS, "payload": {"text": "probe"}},
+    )
+    reason = outcome.get("failure", {}).get("reason")
+    _record_probe(sender, "unknown recipient", "unknown_recipient", reason)
+
+
+async def probe_lookup_in_restored_group(federation: Federation) -> None:
+    """Resolve an unknown agent, which the restored group of its hub may have forgotten."""
+    environment = federation.environment
+    await federation.hubs[1].call_until_success("/readyz")
+    command = ("resolve", UNKNOWN_ADDRESS, "--json", "--federation", FEDERATION_FILE)
+    async for _ in repeat_until("hub-1 stops answering `withheld` for an unknown agent"):
+        output = await environment.run_command(*command, check=False)
+        if output and (status := json.loads(output)["status"]) != "withheld":
+            break
+    environment.add_record(
+        "probe", subject="unknown agent of a restored group", expected="unverifiable", actual=status
+    )
 
 
 def _record_probe(agent: Agent, subject: str, expected: Any, actual: Any) -> None:
@@ -60,7 +88,6 @@ async def _probe_outcomes(sender: Agent, recipient: Agent, request: JsonObject) 
     rule = {"agent": recipient.name, "sender": sender.address, "access": "block"}
     await call_recipient("/v1/access-rules", rule)
     await probe_failure("blocked sender", "blocked")
-    await probe_failure("unknown recipient", "unknown_recipient", to=f"E{'A' * 43}@hub-1")
     await call_recipient(f"{recipient.path}/retirements?wait_ms={wait_ms}", {})
     await probe_failure("retired recipient", "retired")
 
