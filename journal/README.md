@@ -6,6 +6,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | Entry | Subject |
 |---|---|
 | [next-steps](next-steps.md) | Missed targets, and what to build next |
+| [bugs](bugs/README.md) | Every bug of release 0.2 and later, by state |
 | [figures-of-0.1](figures-of-0.1.md) | All measurements from before failover, with the runs of 1,000 hubs |
 | [baseline](baseline.md) | The untuned version against which gains are measured |
 
@@ -77,6 +78,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [flow-control](flow-control.md) | Credit per stream, and probes without payloads |
 | [sender-expiry](sender-expiry.md) | Many expiries at once, and wrong clocks at the sender |
 | [inbox-order-and-clocks](inbox-order-and-clocks.md) | Reordered messages, and wrong clocks at the recipient |
+| [send-identity](send-identity.md) | Distinguishing two sends with one idempotency key |
 | [stream-order](stream-order.md) | One index for a stream's order |
 | [task-ownership](task-ownership.md) | Who gets a task's messages |
 | [large-payloads](large-payloads.md) | Sending 16 MiB without delaying small messages |

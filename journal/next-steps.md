@@ -2,27 +2,30 @@
 
 `docs/performance.md` has the figures. This is what remains, most important first.
 
-## Failing seeds
+## Unfixed bugs
 
-At `a2d012f9`, 2 of 200,000 seeds failed. A seed replays only while the machines and the simulator are unchanged.
+The README's [known issues](../README.md#known-issues) rank them, and each [bug's file](bugs/README.md) says what a fix needs, or why none exists.
+[7.12](bugs/7.12-failures-on-a-starved-machine.md) was never reproduced, and so has no test.
 
-| Seed | Violation | What the trace shows |
-|---|---|---|
-| 308203216 | P3 | The node, the primary and the backup were all restored to within their last counters, which is a stated limit. The checker probably misses it because the backup was then restored again, to a copy of its restored disk. |
-| 305004653 | A mail fence fell. | The node was restored before it learned of the attach with the higher fence, to a state that had imported a complete entry. It had made no claim since, so the invariant is probably too strict. |
+## Checks to repeat
+
+| Check | What we know |
+|---|---|
+| 200,000 seeds | At `a2d012f9`, 2 failed. A seed replays only while the machines and the simulator are unchanged. Seed 305004653 was bug [4.12](bugs/4.12-failing-simulator-seeds.md). In seed 308203216 (P3), the node, the primary and the backup were all restored to within their last counters, which is the case of [4.2](bugs/4.2-report-confirmed-before-its-counter.md). |
+| `scripts/test-audit --seed 197 --duration 240 --rate 60 --long-faults` | On 0.2, in one of two runs, a `retry` just after its node's crash failed as `outcome_unknown`. That matches [2.11](bugs/2.11-earlier-recovery-fails-new-mail.md), but we did not confirm the recipient's mail fence. |
+| Rule removals and fuzzing | Their last long runs predate 0.3, whose new rules have no switches. |
+| Runs on separate machines | [4.2](bugs/4.2-report-confirmed-before-its-counter.md) and [4.7](bugs/4.7-restore-that-loses-only-sends.md) add a sync and round trips to each message. |
 
 ## Other possible wrong answers
 
 | Finding | What we know |
 |---|---|
-| In one of two long runs of the audit, one message failed as `outcome_unknown` without a cause that the audit accepts. | It was a `retry` just after its node's crash, seconds after all hubs had restarted. Such a retry carries the recipient number 0, which a recipient with a mail fence fails. We did not confirm that fence, and the stated limits lack this case. `scripts/test-audit --seed 197 --duration 240 --rate 60 --long-faults` |
-| A run on a starved machine, with a median latency of 47 s, had 52,544 `outcome_unknown`, and a task that was open after its deadline. | Not traced. The lab's leases may have expired. |
-| The docs gained three limits that the design lacked, and the checker exempts them. | An acting primary's fact has only `t` signers. A tip that was signed under an old federation file is lost with its signers. A plain message can fail as `restored` after a clock was days ahead. The first could need `t + 1` signers while that many are up. |
-| A proposer gives up on a log at the first refused dial if all nodes are connected. | A node that crashes before it reports again then recovers, although all disks were intact. The checker allows a proposer to give up after 1 s, which is wider than the limit. |
-| A rotation that a hub learned in a catch-up is never republished. | Restores of all hubs can erase it from the broadcast. |
-| A task's update can arrive late if its owner acknowledges the request and then dies. A worker's deadline from a fast clock stays late. | |
+| A plain message can fail as `restored` after a clock was days ahead. | The design lacked this limit ([2.12](bugs/2.12-fast-clock-runs-twice.md)). |
+| Under a requester's fast clock, a task can end late at its worker. | The delay is the time that the request waited for its claim ([5.15](bugs/5.15-late-outcomes-and-deadlines.md)). |
 
 ## Other misses
+
+These figures are from 0.2.
 
 | Miss | What we know | Next step |
 |---|---|---|

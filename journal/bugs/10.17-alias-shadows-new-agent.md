@@ -16,8 +16,8 @@ Adding an alias checked the agents' names, but creating an agent did not check t
 
 ## Fix
 
-The creation of that name fails with `already_exists`. The finder's script requires that creation to succeed, and so now
-ends with a set-up error.
+The creation of that name fails with `already_exists`. A check that requires that creation to succeed therefore
+fails during its set-up.
 
 ## Tests
 

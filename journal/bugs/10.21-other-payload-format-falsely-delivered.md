@@ -22,7 +22,7 @@ The digest also covers the format, the content type and the task state.
 ## Tests
 
 `digest_covers_the_payload_format_and_the_task_state` in `crates/protocol/src/send_identity.rs`.
-The script that first showed the bug now stops with an error, because it expects status 200 for the call that is refused as
+A check that expects status 200 for the second call fails, because that call is now refused as
 `idempotency_conflict`.
 
 ## Cost

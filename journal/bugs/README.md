@@ -1,0 +1,175 @@
+# Bugs
+
+Each file has a bug's symptom, cause, fix, tests and cost. Two files with one id cover different
+components. `scripts/check_bug_index.py --write` generates this page.
+
+## Open
+
+- [7.5](7.5-full-disk-cannot-drain.md) A node with a full disk cannot finish its accepted work
+- [7.6](7.6-slow-links.md) A slow link never delivers a large message or confirms a settlement
+- [7.7](7.7-one-stream-blocks-others.md) One stream blocks a sender's other mail
+- [7.8](7.8-stalled-disk-exhausts-memory.md) A node's memory grows while its disk stalls
+- [7.10](7.10-moves-redials-and-lookups-stall.md) Moves, redials and lookups stall beside a working path
+- [7.11](7.11-groups-wait-for-absent-hubs.md) Groups wait for an absent hub
+- [7.12](7.12-failures-on-a-starved-machine.md) Messages and tasks fail on a starved machine
+- [7.13](7.13-unoffered-claims-fail.md) A restore fails claims that no handler saw
+- [7.14](7.14-dishonest-hub-or-flood.md) One dishonest hub or one flood can hide facts and block work
+- [7.15](7.15-node-disk-grows.md) A node's disk grows without bound
+
+## Partly fixed
+
+- [1.8](1.8-retired-agent-returns.md) A retired agent of a removed hub returns on a conflicting log
+- [1.12](1.12-delivery-before-merge.md) A restored hub delivers before it has merged the broadcast
+- [2.2](2.2-canceled-message-sent-after-restore.md) A canceled message is processed after its sender's restore
+- [2.7](2.7-restore-fails-waiting-mail.md) A busy agent's restore fails its waiting mail
+- [2.11](2.11-earlier-recovery-fails-new-mail.md) After an earlier recovery, a crash or a retry fails new messages and tasks
+- [3.6](3.6-restore-revives-access.md) Revoked tokens and blocked senders work again after a directory's restore
+- [3.14](3.14-expired-message-blocks-stream.md) An expired message blocks its stream while its sender is offline
+- [4.4](4.4-group-restore-revives-revoked-key.md) A restore of a whole group revives a revoked key
+- [4.5](4.5-cosigner-restore-loses-rotation.md) A restore of three cosigners loses a rotation that the home hub missed
+- [4.6](4.6-old-federation-file.md) Hubs with an old federation file sign an old tip
+- [4.8](4.8-shown-rotation-lost.md) A partitioned hub confirms a rotation and loses it
+- [4.9](4.9-key-logs-after-rollback-in-place.md) A rollback in place of all signers revives a revoked key
+- [4.9](4.9-session-log-of-a-rolled-back-majority.md) A node and a majority of its group are rolled back in place (session log)
+- [4.13](4.13-memory-snapshot.md) A memory snapshot that resumes within 30 s is not detected
+- [5.2](5.2-canceled-task-starts.md) A task that was canceled while its worker was down starts
+- [5.7](5.7-task-updates-lost.md) A task's updates are lost or reordered
+- [5.10](5.10-silent-connection-loses-lease.md) A silently dropped connection loses a live worker's lease
+- [5.16](5.16-update-leaves-stream-order.md) A task's update leaves its stream's order
+- [6.1](6.1-libraries-skip-updates.md) A library's task completes with missing updates
+- [6.7](6.7-a2a-task-continues-after-restore.md) An A2A task continues after a restore
+- [8.6](8.6-export-without-receipts.md) An exported log is invalid, and an alias of a removed hub is unreachable
+- [10.19](10.19-ready-while-awaiting-notice.md) A node is ready although its agents await a notice
+- [11.2](11.2-redelivered-task-loses-input.md) A task's input is `delivered` unread, and lost in a redelivery
+
+## Fixed
+
+- [1.1](1.1-revocation-skips-later-agents.md) A revocation of all agents skips those that are newer than the backup
+- [1.2](1.2-restore-reverts-secret.md) A restore repeats a replacement of the secret, or a move, that was since superseded
+- [1.3](1.3-pending-rotation-dropped.md) An emergency rotation that timed out is dropped
+- [1.4](1.4-stored-mail-trusts-old-pin.md) Stored mail is offered under a revoked key after a long stop or a restore
+- [1.5](1.5-stored-claim-skips-key-check.md) A stored claim is first offered under a revoked key
+- [1.6](1.6-copies-alternate-in-failover.md) Two copies alternate, and fork their logs, while the home hub is down
+- [1.7](1.7-forced-move-forks-after-rebuild.md) A forced move on a rebuilt node forks every log
+- [1.9](1.9-second-identity-after-restore.md) A node that is restored without its home hub creates a second identity for a later agent
+- [1.10](1.10-export-removes-newer-secret.md) `export-secret --remove` deletes a secret that it has not exported
+- [1.11](1.11-watch-list-at-removed-hub.md) A node keeps its watch list at a removed hub
+- [1.13](1.13-dead-letter-with-revoked-key.md) A retried dead letter is offered under a revoked key
+- [1.14](1.14-other-nodes-backup-or-secret.md) A node takes in another node's backup or secret
+- [2.1](2.1-reused-key-falsely-delivered.md) A new message with an expired key is delivered and never offered
+- [2.3](2.3-timely-retry-runs-twice.md) A restored sender's timely retry runs twice
+- [2.4](2.4-retry-after-message-ttl.md) A retry runs twice if its lifetime exceeds message_ttl
+- [2.5](2.5-other-payload-falsely-delivered.md) A used key with another payload is delivered and never offered
+- [2.6](2.6-retry-gets-expired-outcome.md) A new send with retry gets an expired message's outcome
+- [2.8](2.8-reused-key-mixes-messages.md) A reused key gets another message's result, reply or position
+- [2.9](2.9-reused-key-fails-after-restore.md) A reused key fails after the recipient's restore
+- [2.10](2.10-read-result-reported-unprocessed.md) A result that was read fails as unprocessed
+- [2.12](2.12-fast-clock-runs-twice.md) A message from a clock that was days ahead runs twice
+- [3.1](3.1-failed-sender-check-deletes-mail.md) A passing failure of the sender check deletes an offline sender's mail
+- [3.2](3.2-move-strands-mailbox.md) A move leaves an offline sender's mail at the old hub
+- [3.3](3.3-move-before-new-group-holds-log.md) A move is signed before the new group holds the log
+- [3.4](3.4-close-strands-claims.md) A clean close fails messages that no handler saw
+- [3.5](3.5-update-expires-before-deadline.md) A cancellation or a result expires before its task
+- [3.7](3.7-revoked-token-in-open-calls.md) A revoked token's open poll claims mail, and its late body sends
+- [3.8](3.8-invitation-revoked-during-failover.md) An invitation that is revoked while its hub is down keeps working
+- [3.9](3.9-low-space-deletes-results.md) Briefly low disk space deletes all task results
+- [3.10](3.10-quota-evicts-acknowledged-mail.md) The next hub's quota makes a hub delete acknowledged mail
+- [3.11](3.11-read-error-fails-message.md) One read error deletes an intact message
+- [3.12](3.12-upgrade-loses-task-result.md) The upgrade from 0.1 loses a result in the requester's inbox
+- [3.13](3.13-receipt-overtakes-result.md) A receipt overtakes a task's result
+- [3.15](3.15-live-lease-expires.md) A live consumer loses its lease
+- [3.16](3.16-fast-clock-fails-mail.md) A clock that is ahead fails waiting mail, and later new mail
+- [3.17](3.17-dead-letters-lost.md) Dead letters are not stored, lost or hidden
+- [4.1](4.1-final-version-of-restored-hubs.md) Restored hubs vouch for a restored node
+- [4.2](4.2-report-confirmed-before-its-counter.md) A report is confirmed before a rollback counter covers it
+- [4.3](4.3-proposer-discards-the-session-log.md) Crashes with intact disks lose the session log
+- [4.7](4.7-restore-that-loses-only-sends.md) A restore that loses only sends is not detected
+- [4.10](4.10-forgotten-agent-is-unknown.md) An agent that its restored group forgot is `unknown`
+- [4.11](4.11-mixed-store.md) Old segments open with a newer redo log
+- [4.12](4.12-failing-simulator-seeds.md) A mail fence falls, and a false `unconfirmed` is raised
+- [4.13](4.13-catch-up-rotation-not-republished.md) A rotation from a catch-up is never republished
+- [5.1](5.1-malformed-id-stops-tracker.md) One malformed id disables an agent handle
+- [5.3](5.3-long-outage-discards-result.md) A long outage discards a handler's result
+- [5.4](5.4-closing-worker-rejects-input.md) A closing worker fails tasks that no handler saw
+- [5.5](5.5-blocking-client-rejects-backlog.md) The blocking Python client rejects its backlog after the main thread returns
+- [5.6](5.6-libraries-invent-outcome.md) The libraries report an ended task as `outcome_unknown` or `too_large`
+- [5.8](5.8-numbers-rounded.md) A handler gets another number than was sent
+- [5.9](5.9-restore-stops-library-workers.md) Library workers stop after a restore that predates their agent
+- [5.11](5.11-worker-stops-for-good.md) A worker stops for good
+- [5.12](5.12-pool-reorders-messages.md) Messages are reordered after a crash, a release or a cancellation
+- [5.13](5.13-answered-call-fails.md) An answered call is reported as failed
+- [5.14](5.14-concurrency-exceeded.md) More handlers run than `concurrency` allows, and Python's `close` mishandles tasks
+- [5.15](5.15-late-outcomes-and-deadlines.md) Outcomes and deadlines are late
+- [6.1](6.1-a2a-stream-loses-events.md) An A2A stream loses events and still ends as completed
+- [6.2](6.2-a2a-completed-task-reported-failed.md) A completed A2A task is reported as failed
+- [6.3](6.3-mcp-repeated-key.md) After an MCP restart and restores, a repeated key is processed twice
+- [6.4](6.4-mcp-claims-replies-early.md) MCP claims replies early
+- [6.5](6.5-mcp-acknowledges-unseen-messages.md) MCP acknowledges messages that its client never saw
+- [6.6](6.6-a2a-many-headers.md) A peer's 25,000 headers abort `a2a expose`
+- [6.8](6.8-a2a-wrong-failure-reports.md) An executed request is reported as not sent, and a subscriber's restore cancels a task
+- [6.9](6.9-a2a-stop-leaks-slots.md) Restarting `connect` leaks the slots of `expose`, and stopping `expose` stalls calls
+- [6.10](6.10-numbers-and-headers-altered.md) `ListTasks` and card details alter doubles, and non-ASCII headers are dropped
+- [6.11](6.11-withdrawn-card-returns.md) A withdrawn card returns, and a search depends on letter case
+- [7.1](7.1-restart-selects-wrong-invitation.md) After a move, a restart selects a revoked invitation, or loses one
+- [7.2](7.2-node-never-ready-after-removal.md) After a move or a retirement, the node never becomes ready
+- [7.3](7.3-publish-removes-hub-with-agents.md) `publish` removes a hub that has agents
+- [7.4](7.4-lost-federation-versions.md) Restores lose federation versions, and an installed file is ignored
+- [7.9](7.9-no-failover-after-cold-start.md) An agent has no failover until it logs in after a cold start
+- [7.16](7.16-ipv6-address-with-ipv4-listener.md) An IPv6 `--address` gets an IPv4 listener
+- [7.17](7.17-notice-ttl-without-lower-bound.md) `notice_ttl` has no lower bound
+- [8.1](8.1-foreign-invitations-listed.md) Other hubs' standby links are listed as invitations that were not issued here
+- [8.2](8.2-revoked-invitation-listed-as-valid.md) After a directory's restore, a revoked invitation is listed as valid
+- [8.3](8.3-healthy-cosigners-blamed.md) A stalled rotation blames the healthy cosigners
+- [8.4](8.4-mailbox-after-failover.md) A mailbox is misreported during and after a failover
+- [8.5](8.5-metrics-alerts-and-timeout.md) Metrics fail, an alert is dropped, and a timeout is ignored
+- [8.7](8.7-documents-contradict.md) The documents contradict each other
+- [10.1](10.1-answered-retry-runs-twice.md) A retry that was answered in time runs twice
+- [10.2](10.2-mailbox-receipt-overtakes-update.md) A mailbox's receipts overtake results and cancellations
+- [10.3](10.3-stop-after-rotation-discards-mail.md) A rotation and then a clean stop discard mail that a hub had acknowledged
+- [10.4](10.4-lost-response-strands-claim.md) One lost response stops a consumer that polls agents in turn
+- [10.5](10.5-restore-blocks-offline-senders-mail.md) A restore blocks an offline sender's mail
+- [10.6](10.6-new-agent-unknown-after-failover.md) Mail to an agent that was created during a failover fails as unknown
+- [10.7](10.7-new-agent-cannot-leave-dead-hub.md) An agent that was created during a failover can neither move nor rotate
+- [10.8](10.8-former-owner-fails-task.md) The former owner's death fails a transferred task
+- [10.9](10.9-wrong-hub-fails-stream.md) One wrong address fails correctly addressed messages
+- [10.10](10.10-restore-fails-released-messages.md) A restore fails messages that were released before the backup
+- [10.11](10.11-dead-letter-deletion-removes-result.md) Deleting a dead letter deletes its task's result
+- [10.12](10.12-short-pause-counts-against-lease.md) A node's short pause counts against a lease
+- [10.13](10.13-waiting-settlement-loses-lease.md) A lease expires during its consumer's settlement call
+- [10.14](10.14-retried-dead-letter-rejects-new-message.md) A retried dead letter fails a new message with its key
+- [10.15](10.15-restore-revives-failed-message.md) A restore makes a dead letter of an unprocessed message
+- [10.16](10.16-replacement-drops-retirement.md) A replacement of the secret discards a pending retirement or move
+- [10.17](10.17-alias-shadows-new-agent.md) A new agent can take an alias's name
+- [10.18](10.18-no-consumer-fails-early.md) `no_consumer` after 1 s instead of 10
+- [10.20](10.20-cancellation-depends-on-clocks.md) A cancellation withdraws nothing under clock skew
+- [10.21](10.21-other-payload-format-falsely-delivered.md) A used key with another payload format or task state gets the first outcome
+- [11.1](11.1-redelivered-task-gets-stale-answer.md) A redelivered task completes with swapped answers
+- [11.3](11.3-subtask-error-leaves-task-open.md) TypeScript swallows a handler's exception, and its task stays open
+- [11.4](11.4-expose-stop-fails-unsent-calls.md) A clean stop of `a2a expose` fails calls that never reached the agent
+- [11.5](11.5-queued-send-reported-unapplied.md) A queued send is reported as not applied
+- [11.6](11.6-mcp-claims-beyond-limit.md) MCP claims messages beyond `limit`
+- [11.8](11.8-stale-attempt-ends-task.md) A worker that lost its task to a redelivery can end it
+- [11.9](11.9-invalid-address-stops-batcher.md) One Python send to a list hangs all later sends
+- [11.11](11.11-a2a-timeout-ignored.md) `a2a connect` ignores `--timeout` while its node is down
+- [11.12](11.12-receive-discards-binary-payload.md) `receive` acknowledges a binary payload without printing it
+- [11.13](11.13-a2a-private-card-cached.md) A card that was fetched with an `X-A2A-*` credential is cached as public
+- [11.14](11.14-a2a-disconnected-request-dropped.md) `a2a connect` drops a complete request whose client closes at once
+- [11.15](11.15-done-callback-deadlocks.md) A blocking call in a done callback deadlocks the Python client
+- [11.16](11.16-eager-tasks-strand-item.md) With eager tasks, Python never repeats a blocked item
+- [11.17](11.17-requests-exhaust-descriptors.md) Concurrent requests by alias exhaust the file descriptors
+- [11.18](11.18-gateway-logs-show-payloads.md) The gateways log payloads
+- [11.19](11.19-list-queues-truncated.md) `list_queues` stops at 1,000 queues
+- [11.20](11.20-stale-cards-fill-search.md) Retired agents' cards fill a search without words
+- [11.21](11.21-mcp-parallel-reads.md) Parallel `read_inbox` calls exceed their wait
+- [12.1](12.1-old-federation-file-deletes-mail.md) A node that was stopped during federation changes deletes its waiting mail
+- [12.2](12.2-late-publication-deletes-mail.md) A cosigner change that is published long after its planning deletes waiting mail
+- [12.3](12.3-replaced-primary-loses-mail.md) Replacing or removing an acting primary deletes its mailboxes
+- [12.4](12.4-replaced-secret-revives-token.md) A restore from before a secret's replacement revives a revoked token
+- [12.5](12.5-restore-fails-tasks-as-no-consumer.md) After a restore, new tasks fail as `no_consumer`
+- [12.6](12.6-second-failover-without-alert.md) A second failover raises no alert
+- [12.7](12.7-restore-in-failover-without-alert.md) No hub reports a node's restore during a failover
+- [12.8](12.8-going-back-fails.md) An earlier release cannot start after "Going back"
+- [12.9](12.9-upgraded-node-has-no-access-key.md) A node whose secret left the host under 0.1 never replicates its revocations
+- [12.10](12.10-verify-accepts-damaged-manifest.md) `backup verify` accepts a damaged `backup.json`
+- [12.11](12.11-removed-hub-is-ready.md) A removed hub reports that it is ready
+- [12.12](12.12-killed-init-leaves-empty-secret.md) A killed `init` leaves an empty secret or a broken store
