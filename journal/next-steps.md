@@ -7,11 +7,17 @@
 The README's [known issues](../README.md#known-issues) rank them, and each [bug's file](bugs/README.md) says what a fix needs, or why none exists.
 [7.12](bugs/7.12-failures-on-a-starved-machine.md) was never reproduced, and so has no test.
 
+## Failing seeds
+
+On 0.2, at `a2d012f9`, 2 of 200,000 seeds failed. A seed replays only while the machines and the simulator are unchanged.
+Seed 305004653 was bug [4.12](bugs/4.12-failing-simulator-seeds.md).
+In seed 308203216 (P3), the node, the primary and the backup were all restored to within their last counters, which is the case of [4.2](bugs/4.2-report-confirmed-before-its-counter.md).
+
 ## Checks to repeat
 
 | Check | What we know |
 |---|---|
-| 200,000 seeds | At `a2d012f9`, 2 failed. A seed replays only while the machines and the simulator are unchanged. Seed 305004653 was bug [4.12](bugs/4.12-failing-simulator-seeds.md). In seed 308203216 (P3), the node, the primary and the backup were all restored to within their last counters, which is the case of [4.2](bugs/4.2-report-confirmed-before-its-counter.md). |
+| 200,000 seeds | The last run of that size was on 0.2. |
 | `scripts/test-audit --seed 197 --duration 240 --rate 60 --long-faults` | On 0.2, in one of two runs, a `retry` just after its node's crash failed as `outcome_unknown`. That matches [2.11](bugs/2.11-earlier-recovery-fails-new-mail.md), but we did not confirm the recipient's mail fence. |
 | Rule removals and fuzzing | Their last long runs predate 0.3, whose new rules have no switches. |
 | Runs on separate machines | [4.2](bugs/4.2-report-confirmed-before-its-counter.md) and [4.7](bugs/4.7-restore-that-loses-only-sends.md) add a sync and round trips to each message. |
