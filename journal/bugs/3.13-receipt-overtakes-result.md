@@ -25,3 +25,7 @@ In `crates/sim/tests/scripted/messaging/task_outcomes.rs`: `failure_receipt_that
 ## Cost
 
 One byte in each sealed receipt and deduplication record.
+
+## Replaced tests
+
+`receipt_encoding_is_stable` expects one more byte, for `follows_task_end`. It still decodes the same receipts of 0.2.

@@ -371,7 +371,7 @@ mod tests {
                 send_id: None,
                 follows_task_end: false,
             };
-            assert_eq!(hex::encode(codec::encode(&receipt)), format!("{expected}00"));
+            assert_eq!(hex::encode(codec::encode(&receipt)), format!("{expected}0000"));
             assert_eq!(ReceiptContent::decode(&hex::decode(expected).unwrap()), Ok(receipt));
         }
     }
