@@ -24,7 +24,7 @@ it at once would lose a message to a crash and a routine rotation.
 ## Tests
 
 `crates/sim/tests/scripted/messaging/sender_checks.rs`: `stored_claim_with_a_revoked_key_waits_for_a_new_copy_without_a_slot`,
-`withheld_claim_can_be_acknowledged`.
+`withheld_claim_can_be_acknowledged`, `stored_claim_of_a_blocked_sender_is_not_offered_and_occupies_no_slot`.
 
 ## Cost
 

@@ -28,6 +28,9 @@ then the node is not ready, creates no agent, and answers `unavailable` for an u
 In `crates/sim/tests/scripted/identity`: `move_of_all_from_a_dead_hub_includes_later_agents` and
 `unknown_name_is_unavailable_until_the_hubs_have_listed_the_agents`.
 
+A send to a name that is not discovered yet gets `unavailable` too: `test_send_to_an_undiscovered_name_is_unavailable` in
+`tests/regressions/test_restored_nodes.py`.
+
 ## Cost
 
 One index row per agent at each cosigner, which a migration builds. Two new frames. Whoever knows an owner tag can list its

@@ -15,6 +15,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [7.13](7.13-unoffered-claims-fail.md) A restore fails claims that no handler saw
 - [7.14](7.14-dishonest-hub-or-flood.md) One dishonest hub or one flood can hide facts and block work
 - [7.15](7.15-node-disk-grows.md) A node's disk grows without bound
+- [13.9](13.9-rotation-discards-receipts.md) A rotation and a clean stop discard receipts
 
 ## Partly fixed
 
@@ -41,6 +42,9 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [8.6](8.6-export-without-receipts.md) An exported log is invalid, and an alias of a removed hub is unreachable
 - [10.19](10.19-ready-while-awaiting-notice.md) A node is ready although its agents await a notice
 - [11.2](11.2-redelivered-task-loses-input.md) A task's input is `delivered` unread, and lost in a redelivery
+- [13.4](13.4-second-identity-after-move.md) A directory from before a move creates a second identity
+- [13.5](13.5-restore-before-move-revives-token.md) A directory from before a move revives a revoked token
+- [13.6](13.6-failover-block-lost.md) A block from a failover does not hold after a restore
 
 ## Fixed
 
@@ -173,3 +177,10 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [12.10](12.10-verify-accepts-damaged-manifest.md) `backup verify` accepts a damaged `backup.json`
 - [12.11](12.11-removed-hub-is-ready.md) A removed hub reports that it is ready
 - [12.12](12.12-killed-init-leaves-empty-secret.md) A killed `init` leaves an empty secret or a broken store
+- [13.1](13.1-pending-claim-blocks-consumer.md) A stored claim whose sender has no notice stops a consumer
+- [13.2](13.2-restored-hub-in-majority-delivers-nothing.md) A restored hub in the majority delivers nothing
+- [13.3](13.3-replaced-secret-takes-name.md) A holder of the replaced secret displaces an agent at a restore
+- [13.7](13.7-repeated-revocation-transmits-sends.md) Revoking a revived token again lets its sends go out
+- [13.8](13.8-revoked-token-reads-and-cancels.md) After a known restore a revoked token reads results and cancels messages
+- [13.10](13.10-restored-alias-shadows-agent.md) A restored alias shadows a regained agent
+- [13.11](13.11-creation-at-refusing-hub.md) An agent is created at a hub that refuses the node, and a rotation warns falsely

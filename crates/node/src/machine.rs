@@ -296,7 +296,7 @@ impl Components {
 
     fn flush(&mut self, context: &mut Context) {
         self.federation.flush(context);
-        self.access.flush(context, &self.links, &mut self.identity);
+        self.access.flush(context, &mut self.links, &mut self.identity);
         self.messaging.flush(context, &self.links, &mut self.identity, &mut self.pins);
         self.directory.flush(context, &mut self.pins);
         let (agents, services) = &mut self.borrow_agents(context);

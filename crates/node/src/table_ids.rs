@@ -8,6 +8,7 @@ zoweave_runtime::define_table_ids! {
     KEY_EXPIRIES = 34,
     SEARCHED_HUB_COUNT = 35,
     LISTING_HUBS = 130,
+    FOREIGN_MOVES = 220,
     TICKETS = 36,
     GROUP_VIEWS = 39,
     PINS = 50,

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use zoweave_protocol::bulletin::BulletinId;
-use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::wire::broadcast::RangeFingerprint;
 use zoweave_protocol::wire::{BroadcastFrame, LinkError, split_into_batches};
 use zoweave_protocol::{HubId, Instant, Timestamp};
@@ -48,6 +48,8 @@ pub(super) struct Reconciler {
     /// The version that `neighbors` follows from.
     federation_version: Option<u32>,
     neighbors: HashMap<HubId, Neighbor>,
+    /// The keys of `neighbors` that are outside the overlay, until a restored hub is synchronized.
+    temporary_neighbors: HashSet<HubId>,
     /// The ids that some neighbor is expected to deliver.
     requested_ids: Timers<BulletinId>,
     /// Whether a neighbor may have work to do.
@@ -86,7 +88,8 @@ impl Reconciler {
     }
 
     pub fn has_merged_all_neighbors(&self) -> bool {
-        self.neighbors.values().all(Neighbor::is_merged)
+        (self.neighbors.iter())
+            .all(|(hub, neighbor)| neighbor.is_merged() || self.temporary_neighbors.contains(hub))
     }
 
     /// The wait starts only once the hub has reached its group. Otherwise a restored hub could
@@ -218,10 +221,21 @@ impl Reconciler {
         }
         if !self.is_synchronized && self.has_merged_enough(overlay, now) {
             if self.may_lack_lost_revocations(context) {
-                if self.synchronization_deadline.is_some_and(|deadline| deadline <= now) {
+                let is_overdue =
+                    self.synchronization_deadline.is_some_and(|deadline| deadline <= now);
+                if is_overdue {
                     self.synchronization_deadline = Some(now + SYNCHRONIZATION_TIMEOUT);
                 }
+                let unreachable = self.neighbors.keys().filter(|&&hub| overlay.is_unreachable(hub));
+                let lacks_neighbors = 3 * unreachable.count() > self.neighbors.len();
+                if is_overdue || (lacks_neighbors && self.temporary_neighbors.is_empty()) {
+                    self.add_temporary_neighbors(context, archive);
+                }
                 return;
+            }
+            for hub in std::mem::take(&mut self.temporary_neighbors) {
+                self.reset_neighbor(hub);
+                self.neighbors.shift_remove(&hub);
             }
             if RESTORE_MARK.is_set(&context.io.store) {
                 RESTORE_MARK.clear(&mut context.io.store);
@@ -246,12 +260,28 @@ impl Reconciler {
         }
         let hubs = overlay::list_neighbors(context.federation, context.hub_id);
         self.neighbors.retain(|hub, _| hubs.contains(hub));
+        self.temporary_neighbors.clear();
         for hub in hubs {
             context.keep_hub_connected(hub);
             // Bulletins of a new hub were dropped so far.
             self.neighbors.entry(hub).or_default().needs_comparison = true;
         }
         self.is_dirty = true;
+    }
+
+    /// Dials all other hubs and compares with them, since the neighbors alone form no majority of a
+    /// large federation.
+    fn add_temporary_neighbors(&mut self, context: &mut Context, archive: &Archive) {
+        let hubs = context.federation.hubs().iter().map(|hub| hub.id);
+        for hub in Vec::from_iter(hubs.filter(|hub| *hub != context.hub_id)) {
+            if !self.neighbors.contains_key(&hub) {
+                self.temporary_neighbors.insert(hub);
+            }
+            let neighbor = self.neighbors.entry(hub).or_default();
+            if let Some(link) = context.connect_to_hub(hub) {
+                neighbor.send_compare(context, archive, link);
+            }
+        }
     }
 
     /// The few hubs that a restored hub reaches in a partition may have missed what it has lost.

@@ -6,7 +6,8 @@
 //! its name to a second identity.
 //!
 //! The default hub changes when a move of all agents starts, and a restore can interrupt that move.
-//! So a store from before the change also asks the former default hubs.
+//! So a store from before the change also asks the former default hubs. A journal from before a move
+//! lacks the new hub and its invitation, so the cosigners of such a hub are asked once a log names it.
 
 use std::time::Duration;
 
@@ -14,14 +15,16 @@ use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::wire::lookup::RegistrationPage;
 use zoweave_protocol::wire::session::RegisteredAgent;
 use zoweave_protocol::wire::{EarlyFrame, LookupFrame, SessionFrame};
-use zoweave_protocol::{AgentId, HubId, Instant, KeyState, OwnerTag, RotationSecret, key_log};
+use zoweave_protocol::{
+    AgentId, HubId, Instant, KeyState, Name, OwnerTag, RotationSecret, key_log,
+};
 use zoweave_runtime::federation::find_last_group;
 use zoweave_runtime::{LinkId, RequestId, Table, Timers};
 
 use super::Services;
 use crate::identity::keys::{Controller, NewAgent, RecoveryCause, can_join_group};
 use crate::identity::sessions::LOGIN_RETRY_DELAY;
-use crate::{Context, links, table_ids};
+use crate::{Context, contacts, links, table_ids};
 
 /// The store has all agents that were created at this many of the former default hubs.
 const SEARCHED_HUB_COUNT: Table<(), usize> = Table::new(table_ids::SEARCHED_HUB_COUNT);
@@ -44,6 +47,10 @@ pub(crate) struct Discovery {
     completed: HashSet<ListKey>,
     /// Listed agents that the store lacks, until a secret decrypts their names.
     unnamed_agents: HashMap<ListKey, HashMap<AgentId, RegisteredAgent>>,
+    /// Listed under a revoked secret, until the agents of the valid secrets have taken their names.
+    deferred_agents: HashMap<ListKey, Vec<RegisteredAgent>>,
+    /// How many of `Keys::foreign_hubs` were known when the groups were selected.
+    foreign_hub_count: usize,
     cosigner_links: HashMap<HubId, LinkId>,
     /// The version under which the groups were selected.
     federation_version: u32,
@@ -115,6 +122,10 @@ impl Discovery {
             let invitations = keys.secrets.invitations().iter();
             hubs.extend(invitations.map(|invitation| invitation.hub).filter(is_present));
         }
+        self.foreign_hub_count = keys.foreign_hubs.len();
+        let has_cosigners =
+            |hub: &HubId| is_present(hub) && list_cosigners(context, *hub).1.is_some();
+        hubs.extend(keys.foreign_hubs.iter().copied().filter(has_cosigners));
         for key @ (hub, _) in
             hubs.iter().flat_map(|&hub| self.owner_tags.iter().map(move |&tag| (hub, tag)))
         {
@@ -127,7 +138,9 @@ impl Discovery {
                 links.connect_to_group(hub);
             }
         }
-        for (key, agents) in std::mem::take(&mut self.unnamed_agents) {
+        let mut lists = Vec::from_iter(std::mem::take(&mut self.unnamed_agents));
+        lists.sort_by_key(|((_, tag), _)| keys.secrets.revocations.is_secret_revoked(*tag));
+        for (key, agents) in lists {
             self.adopt_agents(services, key, agents.into_values().collect());
         }
         self.request_registrations(services);
@@ -152,12 +165,20 @@ impl Discovery {
                 self.request_page(services, key, home, link);
             }
             if services.links.get_last_error(home).is_some()
+                || !services.links.has_invitation(home)
                 || services.links.get_acting_primary(home).is_some()
                 || !self.timers.contains(&Timer::AskCosigners(home))
             {
                 for cosigner in cosigners {
                     self.request_cosigner_page(services, key, cosigner);
                 }
+            }
+        }
+        for key in Vec::from_iter(self.deferred_agents.keys().copied()) {
+            if !self.must_defer_adoption(services, key)
+                && let Some(agents) = self.deferred_agents.shift_remove(&key)
+            {
+                self.adopt_agents(services, key, agents);
             }
         }
         self.publish_progress(services);
@@ -199,7 +220,9 @@ impl Discovery {
     }
 
     pub fn flush(&mut self, services: &mut Services) {
-        if self.federation_version != services.context.federation.version() {
+        if self.federation_version != services.context.federation.version()
+            || self.foreign_hub_count != services.identity.keys.foreign_hubs.len()
+        {
             self.discover_agents(services, None);
         }
         while let Some(timer) = self.timers.pop_due(services.context.io.now.monotonic) {
@@ -254,12 +277,23 @@ impl Discovery {
         context.io.send_early(link, request);
     }
 
+    /// The holder of a revoked secret can register any name, including one that the owner has used.
+    fn must_defer_adoption(&self, services: &Services, (hub, owner_tag): ListKey) -> bool {
+        let secrets = &services.identity.keys.secrets;
+        secrets.revocations.is_secret_revoked(owner_tag)
+            && self.pending.keys().any(|(other_hub, other_tag)| {
+                [hub, secrets.default_hub()].contains(other_hub)
+                    && !secrets.revocations.is_secret_revoked(*other_tag)
+            })
+    }
+
     fn adopt_agents(
         &mut self,
         services: &mut Services,
         key: ListKey,
         agents: Vec<RegisteredAgent>,
     ) {
+        let is_deferred = self.must_defer_adoption(services, key);
         let (Services { context, identity, .. }, (hub, owner_tag)) = (services, key);
         let secret = agents.first().and_then(|_| identity.keys.secrets.find_by_tag(owner_tag));
         let inceptions = agents.iter().map(|agent| &agent.inception);
@@ -272,14 +306,22 @@ impl Discovery {
                 (agent.inception.agent(), agent.registration.sequence_number);
             match (identity.keys.get(id), &secret) {
                 (Some(_), _) => {}
+                (None, _) if is_deferred => {
+                    self.deferred_agents.entry(key).or_default().push(agent)
+                }
                 (None, None) => drop(self.unnamed_agents.entry(key).or_default().insert(id, agent)),
                 (None, Some(secret)) => {
                     let RegisteredAgent { inception, registration } = agent;
                     // Only the secret can encrypt a name for an identifier, so no hub can invent agents.
                     if let Some(name) = secret.decrypt_name(id, &registration.encrypted_name)
                         && let (Ok(name), Ok(_)) =
-                            (name.parse(), KeyState::from_inception(&inception))
+                            (name.parse::<Name>(), KeyState::from_inception(&inception))
                     {
+                        if identity.find_agent(&name).is_none()
+                            && !identity.keys.secrets.revocations.is_secret_revoked(owner_tag)
+                        {
+                            contacts::remove_restored_alias(context, name.clone());
+                        }
                         let recovery_cause = Some(RecoveryCause::Stale);
                         identity.add_agent(
                             context,

@@ -39,7 +39,7 @@ pub(crate) struct AgentCommands {
     /// Set while a graceful stop waits for rotated agents to seal their messages again.
     stop_deadline: Option<Instant>,
     pub discovery: Discovery,
-    /// Whether a hub has admitted this process. Until then it creates no agent.
+    /// Whether the default hub has admitted this process. Until then it creates no agent.
     has_joined_hub: bool,
     creations: Creations,
     pending_moves: Vec<PendingMove>,
@@ -176,7 +176,6 @@ impl AgentCommands {
         match *event {
             Event::StopRequested => self.begin_stop(services),
             Event::LinkUp { .. } => {
-                self.has_joined_hub = true;
                 self.start_pending_moves(services);
                 self.discovery.request_registrations(services);
             }
@@ -240,6 +239,10 @@ impl AgentCommands {
     pub fn flush(&mut self, services: &mut Services) {
         self.continue_stop(services);
         self.discovery.flush(services);
+        let default_hub = services.identity.keys.secrets.default_hub();
+        // A creation at a removed hub fails with its own error.
+        self.has_joined_hub |= services.links.get_first_link(default_hub).is_some()
+            || services.context.federation.get_hub(default_hub).is_none();
         self.create_agents(services);
         self.advance_selections(services);
         self.requests.flush(services);

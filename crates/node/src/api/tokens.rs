@@ -224,7 +224,10 @@ impl Tokens {
             if let Some(text) = file.file_name().to_string_lossy().strip_suffix(REVOKED_SUFFIX)
                 && hex::decode_to_slice(text, &mut digest.0).is_ok()
             {
-                let entry = AccessEntry { revision: 0, change: AccessChange::RevokedToken(digest) };
+                // The revision distinguishes this revocation from one that a restore has undone.
+                let revision =
+                    std::time::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
+                let entry = AccessEntry { revision, change: AccessChange::RevokedToken(digest) };
                 append_entries(&self.secrets_directory, &[entry])?;
                 match fs::remove_file(file.path()) {
                     Err(error) if error.kind() == io::ErrorKind::NotFound => {}

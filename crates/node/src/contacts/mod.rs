@@ -46,10 +46,20 @@ pub fn resolve_address(
         Address::Name(name) => {
             let destination = context.io.store.get(&ALIASES, name);
             destination.or_else(|| identity.find_agent(name).map(|id| (id, get_own_hub(id)))).ok_or_else(|| {
+                if !identity.has_all_agents() && let Err(error) = identity.require_agent(name) {
+                    return error;
+                }
                 let message = format!("{name:?} is neither an alias nor an agent of this node; use IDENTIFIER@hub or add a contact");
                 ApiError::new(ErrorCode::NotFound, message)
             })
         }
+    }
+}
+
+/// The node has regained the agent `name`, whose creation shows that such an alias had been removed.
+pub(crate) fn remove_restored_alias(context: &mut Context, name: Name) {
+    if let Ok(Contact { alias, id, .. }) = remove_contact(context, name) {
+        tracing::warn!(%alias, %id, "removed a restored alias, since a later agent has its name");
     }
 }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use zoweave_client::types::{AccessRule, Address, ApiError, ErrorCode};
+use zoweave_client::types::{AccessRule, Address, ApiError, ErrorCode, Submission};
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::access::{AccessFrame, AccessKey};
 use zoweave_protocol::wire::{EarlyFrame, split_into_batches};
@@ -20,9 +20,10 @@ use super::access::format_selector;
 use super::unverified_sends;
 use crate::access_journal::{AccessChange, AccessEntry};
 use crate::command::{
-    ContactsCommand, DirectoryCommand, IdentityCommand, InboxCommand, TokenCommand,
+    ContactsCommand, DirectoryCommand, IdentityCommand, InboxCommand, OutboxCommand, TasksCommand,
+    TokenCommand,
 };
-use crate::identity::Identity;
+use crate::identity::{Agent, Identity};
 use crate::links::Links;
 use crate::{Command, Context, Event, Reply, read_stored_keys, table_ids};
 
@@ -34,22 +35,30 @@ const KEY: Table<(), AccessKey> = Table::new(table_ids::ACCESS_KEY);
 /// written. They are not trusted, since their secrets may have leaked.
 const FORMER_KEYS: Table<(), Vec<AccessKey>> = Table::new(table_ids::FORMER_ACCESS_KEYS);
 const MAX_FORMER_KEY_COUNT: usize = 8;
-/// Set until a restored node has merged a hub's list.
+/// Set until a restored node has merged the lists of its agents' groups.
 const RESTORE_MARK: RestoreMark = RestoreMark::new("access list");
 const JOURNAL_RETRY_DELAY: Duration = Duration::from_secs(2);
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// How long after the serving hub a standby hub may return a revocation that only it has.
 const STANDBY_ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long after the serving hub's answer a restored node waits for the other members of its groups.
+const MEMBER_ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default, Clone, Copy, PartialEq, Eq)]
 enum Phase {
     #[default]
     AwaitingPrimary,
+    /// After a restore. The primary lacks the changes that were made while another member served.
+    AwaitingMembers {
+        deadline: Instant,
+    },
     /// The files of the revoked tokens are being deleted.
     AwaitingJournal,
     AwaitingStandbys {
         deadline: Instant,
     },
+    /// An agent of a restored node has moved to a group that the node cannot join.
+    AwaitingInvitation,
     Complete,
 }
 
@@ -60,6 +69,8 @@ pub(crate) struct AccessReplication {
     /// By link and list.
     hub_copies: BTreeMap<(LinkId, Digest), HubCopy>,
     phase: Phase,
+    /// This many of the node's first agents no longer keep [`RESTORE_MARK`] set.
+    checked_agent_count: usize,
     /// Present after a failed exchange.
     journal_retry_at: Option<Instant>,
     /// Whether the rotation secret may have changed.
@@ -161,12 +172,16 @@ impl AccessReplication {
         if !copy.is_trusted {
             return;
         }
-        let lost_entries = self.merge_entries(context, identity, entries);
-        for entry in &lost_entries {
-            if let AccessChange::RevokedToken(digest) = entry.change {
+        for entry in &entries {
+            // The stored revocation may be a repetition, which followed the sends.
+            if let AccessChange::RevokedToken(digest) = entry.change
+                && (context.io.store.get(&ENTRIES, &format_subject(&entry.change)))
+                    .is_none_or(|stored| stored.revision != entry.revision)
+            {
                 unverified_sends::revoke_sends(context, digest);
             }
         }
+        let lost_entries = self.merge_entries(context, identity, entries);
         if !lost_entries.is_empty() {
             context.raise_alert(AlertKind::Restored, None, describe_loss(&lost_entries));
             self.next_exchange.entries.extend(lost_entries);
@@ -194,13 +209,16 @@ impl AccessReplication {
         self.is_dirty |= matches!(event, Event::LinkUp { .. } | Event::AgentKeysAdded { .. });
     }
 
-    pub fn flush(&mut self, context: &mut Context, links: &Links, identity: &mut Identity) {
+    pub fn flush(&mut self, context: &mut Context, links: &mut Links, identity: &mut Identity) {
         if std::mem::take(&mut self.is_dirty) {
             self.update_key(context, identity);
         }
         self.read_hub_copies(context, links);
         self.finish_exchange(context, identity);
-        self.advance_phase(context, links);
+        self.advance_phase(context, links, identity);
+        links.needs_all_members =
+            matches!(self.phase, Phase::AwaitingPrimary | Phase::AwaitingMembers { .. })
+                && RESTORE_MARK.is_set(&context.io.store);
         let is_due = match self.journal_retry_at {
             Some(time) => time <= context.io.now.monotonic,
             None => !self.next_exchange.entries.is_empty(),
@@ -218,7 +236,9 @@ impl AccessReplication {
 
     pub fn next_timeout(&self) -> Option<Instant> {
         let deadline = match self.phase {
-            Phase::AwaitingStandbys { deadline } => Some(deadline),
+            Phase::AwaitingMembers { deadline } | Phase::AwaitingStandbys { deadline } => {
+                Some(deadline)
+            }
             _ => None,
         };
         let retry_times = self.hub_copies.values().filter_map(|copy| copy.retry_at);
@@ -242,7 +262,7 @@ impl AccessReplication {
         Some(())
     }
 
-    fn advance_phase(&mut self, context: &mut Context, links: &Links) {
+    fn advance_phase(&mut self, context: &mut Context, links: &Links, identity: &Identity) {
         let now = context.io.now.monotonic;
         let is_merged = |link| {
             self.key.is_none()
@@ -254,6 +274,13 @@ impl AccessReplication {
         if self.phase == Phase::AwaitingPrimary
             && links.list_member_links().any(|(link, is_primary)| is_primary && is_merged(link))
         {
+            self.phase = Phase::AwaitingMembers { deadline: now + MEMBER_ANSWER_TIMEOUT };
+        }
+        if let Phase::AwaitingMembers { deadline } = self.phase
+            && (deadline <= now
+                || !RESTORE_MARK.is_set(&context.io.store)
+                || links.has_reached_all_members(is_merged))
+        {
             self.phase = Phase::AwaitingJournal;
         }
         let is_appending = !self.next_exchange.entries.is_empty()
@@ -261,18 +288,44 @@ impl AccessReplication {
                 .running_exchange
                 .as_ref()
                 .is_some_and(|(_, exchange)| !exchange.entries.is_empty());
-        match self.phase {
+        let is_overdue = match self.phase {
             Phase::AwaitingJournal if !is_appending || self.journal_retry_at.is_some() => {
                 self.phase = Phase::AwaitingStandbys { deadline: now + STANDBY_ANSWER_TIMEOUT };
-                RESTORE_MARK.clear(&mut context.io.store);
                 context.emit(Event::AccessListMerged);
+                false
             }
-            Phase::AwaitingStandbys { deadline }
-                if deadline <= now && unverified_sends::delete_records(context) =>
+            Phase::AwaitingStandbys { deadline } => deadline <= now,
+            Phase::AwaitingInvitation => true,
+            _ => return,
+        };
+        if RESTORE_MARK.is_set(&context.io.store) {
+            // Only a login shows whether an agent has moved to a group with later changes.
+            let is_checked = |agent: &Agent| {
+                let foreign_hub = identity.keys.find_foreign_hub(context, agent.id());
+                let home = foreign_hub.unwrap_or(agent.controller.witness_group());
+                let has_list = links.get_first_link(home).is_some_and(is_merged);
+                if foreign_hub.is_some() || identity.keys.foreign_hubs.contains(&home) {
+                    return has_list || context.federation.get_hub(home).is_none();
+                }
+                is_overdue || !agent.controller.can_attach() || (agent.is_attached() && has_list)
+            };
+            let unchecked = identity.keys.iter().skip(self.checked_agent_count);
+            let unchecked = unchecked.filter_map(|controller| identity.get_agent(controller.id()));
+            self.checked_agent_count += unchecked.take_while(is_checked).count();
+            if self.checked_agent_count == identity.keys.iter().len()
+                && (is_overdue || !identity.keys.is_discovering)
             {
-                self.phase = Phase::Complete;
+                RESTORE_MARK.clear(&mut context.io.store);
+            } else if is_overdue {
+                self.phase = Phase::AwaitingInvitation;
+                return;
             }
-            _ => {}
+        }
+        if is_overdue {
+            self.phase = match unverified_sends::delete_records(context) {
+                true => Phase::Complete,
+                false => Phase::AwaitingStandbys { deadline: now },
+            };
         }
     }
 
@@ -355,7 +408,7 @@ pub(crate) fn check_token(context: &Context, digest: Digest) -> Result<(), ApiEr
     }
 }
 
-/// Whether `command` reads dead letters, or changes what a later revocation of its token cannot undo.
+/// Whether `command` reads stored messages, tasks or events, or changes what a later revocation of its token cannot undo.
 fn needs_verified_token(command: &Command) -> bool {
     use IdentityCommand::{Create, Get, GetStatus, List};
     match command {
@@ -370,7 +423,15 @@ fn needs_verified_token(command: &Command) -> bool {
             !matches!(command, ContactsCommand::List(_) | ContactsCommand::ListAccessRules(_))
         }
         Command::Directory(command) => matches!(command, DirectoryCommand::SetCard { .. }),
-        _ => false,
+        Command::Outbox(command) => {
+            !matches!(command, OutboxCommand::Send(_) | OutboxCommand::WaitForOutcomes(_))
+        }
+        Command::Tasks(TasksCommand::Submit(batch)) => {
+            batch.items.iter().any(|item| matches!(item, Submission::TaskUpdate { .. }))
+        }
+        Command::Tasks(command) => !matches!(command, TasksCommand::Open(_)),
+        Command::Events(_) | Command::WithToken(_) => true,
+        Command::Pins(_) | Command::Monitoring(_) => false,
     }
 }
 

@@ -67,6 +67,8 @@ pub struct Links {
     join_timers: Timers<LinkId>,
     lookup_link: Option<LinkId>,
     is_stopping: bool,
+    /// Whether every member of an active group gets a standby link.
+    pub(crate) needs_all_members: bool,
 }
 
 struct GroupLinks {

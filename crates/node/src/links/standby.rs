@@ -45,6 +45,22 @@ impl Links {
         })
     }
 
+    /// Whether each member of each connected group is unreachable, or has a link that `predicate` accepts.
+    pub(crate) fn has_reached_all_members(&self, predicate: impl Fn(LinkId) -> bool) -> bool {
+        self.groups.values().all(|group| {
+            let is_reached = |member| {
+                member == group.primary
+                    || group.standbys.get(&member).is_some_and(|standby| {
+                        standby.failures.failure_count() > 0 || standby.link.is_some_and(&predicate)
+                    })
+            };
+            let cosigners = group.tickets.iter().map(|ticket| ticket.member);
+            group.slots[0].joined.is_none_or(|joined| {
+                predicate(joined.link) && cosigners.chain([group.invitation.hub]).all(is_reached)
+            })
+        })
+    }
+
     pub(crate) fn handle_standby_frame(
         &mut self,
         context: &mut Context,
@@ -94,7 +110,9 @@ impl Links {
         let is_primary_failing = group.is_primary_failing();
         let takeover_deadline = group.takeover_deadline.unwrap_or(now + TAKEOVER_TIMEOUT);
         group.takeover_deadline = is_primary_failing.then_some(takeover_deadline);
-        let members = group.select_standby_members(is_primary_failing && takeover_deadline <= now);
+        let needs_all =
+            if is_primary_failing { takeover_deadline <= now } else { self.needs_all_members };
+        let members = group.select_standby_members(needs_all);
         for (_, standby) in group.standbys.extract_if(.., |member, _| !members.contains(member)) {
             standby.link.inspect(|&link| context.io.close(link));
         }

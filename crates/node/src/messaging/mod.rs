@@ -243,7 +243,10 @@ impl Pipeline {
                 self.inbox.handle_attach(services, agent);
             }
             Event::StopRequested => self.receiver.answers.release_all_answers(),
-            Event::AgentKeysAdded { .. } => self.transmitter.sealing.sealer.discard_keys(),
+            Event::AgentKeysAdded { agent } => {
+                self.transmitter.sealing.sealer.discard_keys();
+                self.outbox.skip_empty_resealing(services, agent);
+            }
             Event::AgentDetached { agent } => {
                 // A crash of this node before the next attach can end the agent's tasks.
                 let has_open_tasks = services.tasks.list_open_tasks(agent).next().is_some();

@@ -11,7 +11,7 @@ mod rotation;
 mod secrets;
 mod tables;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 
 pub use zoweave_client::types::RecoveryCause;
@@ -37,6 +37,8 @@ pub struct Keys {
     pub has_all_agents: bool,
     /// Whether a group has yet to list the node's agents.
     pub is_discovering: bool,
+    /// The hubs that [`Self::find_foreign_hub`] has returned for any agent in this process.
+    pub foreign_hubs: BTreeSet<HubId>,
     /// How many listed agents the store lacks because no available secret decrypts their names.
     pub unnamed_agent_count: usize,
 }
@@ -70,12 +72,28 @@ impl Keys {
             secrets: Secrets::load(context.config),
             has_all_agents: false,
             is_discovering: true,
+            foreign_hubs: BTreeSet::new(),
             unnamed_agent_count: 0,
         };
         for (_, (stored, phase)) in rows {
             keys.insert_controller(Controller::new(stored, phase));
         }
+        for (id, _) in context.io.store.scan(&tables::FOREIGN_MOVES, .., usize::MAX) {
+            keys.foreign_hubs.extend(keys.find_foreign_hub(context, id));
+        }
         keys
+    }
+
+    /// Returns the hub to which the agent has moved, if both its stored log and the journal lack that move.
+    pub fn find_foreign_hub(&self, context: &Context, id: AgentId) -> Option<HubId> {
+        let (sequence_number, hub) = context.io.store.get(&tables::FOREIGN_MOVES, &id)?;
+        (sequence_number > self.get(id)?.tip().sequence_number).then_some(hub)
+    }
+
+    fn record_foreign_move(&mut self, context: &mut Context, id: AgentId) {
+        let KeyState { tip, home_hub, .. } = *self[id].latest_key_state();
+        context.io.store.put(&tables::FOREIGN_MOVES, &id, &(tip.sequence_number, home_hub));
+        self.foreign_hubs.insert(home_hub);
     }
 
     /// Returns `None` if the name is taken.

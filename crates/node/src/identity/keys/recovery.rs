@@ -251,10 +251,17 @@ impl Keys {
         (recovery.key_state, recovery.group_tip) = (key_state, Some(group_tip));
         recovery.later_events.extend(merge.appended);
         let has_lost_contest = recovery.contested_at.take().is_some() && !controller.needs_secret();
+        let has_unrecorded_move = self.has_unrecorded_move(id);
+        if has_unrecorded_move {
+            self.record_foreign_move(context, id);
+        }
+        let controller = &mut self[id];
         if has_lost_contest && !controller.is_taking_over() {
             controller.enter_conflict(context, "the attached process also has the rotation secret");
-        } else if self.has_foreign_move(id) {
-            self[id].enter_conflict(context, "another process moved the agent to another hub");
+        } else if has_unrecorded_move && !controller.must_recover() && !controller.is_taking_over()
+        {
+            // A node that lost its disk has no journal, and an operator's takeover accepts any move.
+            controller.enter_conflict(context, "another process moved the agent to another hub");
         } else if mutation::is_removed(Rule::LogAdoptedInRecoveryCommit) {
             self.adopt_later_events(context, id);
         }
@@ -297,17 +304,14 @@ impl Keys {
         self[id].block(context, Phase::Retired);
     }
 
-    /// A node that lost its disk has no journal, and an operator's takeover accepts any move.
-    fn has_foreign_move(&self, id: AgentId) -> bool {
+    fn has_unrecorded_move(&self, id: AgentId) -> bool {
         let is_foreign_move = |event: &KeyEvent| {
             let change = self.secrets.get_recorded_change(id, event.sequence_number());
             event.previous_hub().is_some() && change != Some(Change::Move(event.home_hub()))
         };
-        let controller = &self[id];
-        !controller.must_recover()
-            && !controller.is_taking_over()
-            && (controller.recovery())
-                .is_some_and(|recovery| recovery.later_events.iter().any(is_foreign_move))
+        self[id]
+            .recovery()
+            .is_some_and(|recovery| recovery.later_events.iter().any(is_foreign_move))
     }
 
     /// Stores the later events with their keys, since mail may be sealed to any of them.

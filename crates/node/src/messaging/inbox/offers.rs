@@ -73,14 +73,18 @@ impl Inbox {
         let max_slot_wait = IDLE_TIMEOUT + 2 * self.confirmation_timer.smoothed();
         let (mut omitted, mut blocking_keys) = (OmittedOffers::default(), HashSet::default());
         let (mut served_agents, mut omits_large_offer) = (Vec::new(), false);
-        let (mut has_freed_slot, mut failed_claims) = (false, Vec::new());
-        let mut has_pending_check = false;
+        let (mut withheld_offers, mut failed_claims) = (Vec::new(), Vec::new());
+        let (mut has_pending_check, mut pending_pairs) = (false, HashSet::default());
         consumer.release_at = None;
         let mut offers = std::mem::take(&mut consumer.offers);
         offers.retain(|position, offer| {
             let key = offer.key;
             if byte_count >= TARGET_RESPONSE_BYTES || waiting_agents.contains(&key.agent) {
                 return true;
+            }
+            // A claim that the consumer may have seen is never released, and waits for the earlier one.
+            if offer.unseen_version.is_none() && pending_pairs.contains(&(key.agent, key.sender)) {
+                withheld_offers.push((*position, key.agent));
             }
             let (claim, has_slot) = (consumer.claims[position], free_slots.has_slot(key.agent));
             let claimed_at = offer.unseen_version.and(claim.since).filter(|_| !has_slot);
@@ -125,6 +129,11 @@ impl Inbox {
                 SenderStatus::Valid { renewed_notice } => renewed_notice,
                 _ if has_task_ended => None,
                 SenderStatus::Pending => {
+                    // Before that, no other sender could use the slot either.
+                    if services.pins.is_synchronized() {
+                        withheld_offers.push((*position, key.agent));
+                        pending_pairs.insert((key.agent, key.sender));
+                    }
                     self.pending_checks.add_message(now, key, &message);
                     has_pending_check = true;
                     omitted.add_offer(key, ordinal, task);
@@ -137,10 +146,7 @@ impl Inbox {
                 }
                 // A consumer that has seen the message must still be able to acknowledge it.
                 SenderStatus::Blocked | SenderStatus::Rejected(_) => {
-                    if consumer.withheld_offers.insert(*position, key.agent).is_none() {
-                        consumer.add_candidate(key.agent);
-                        has_freed_slot = true;
-                    }
+                    withheld_offers.push((*position, key.agent));
                     if message.dead_letter_reason.is_some()
                         || message.copy.expires_at <= services.steady_time()
                     {
@@ -193,6 +199,15 @@ impl Inbox {
             }
             false
         });
+        let mut has_freed_slot = false;
+        for (position, agent) in withheld_offers {
+            if offers.contains_key(&position)
+                && consumer.withheld_offers.insert(position, agent).is_none()
+            {
+                consumer.add_candidate(agent);
+                has_freed_slot = true;
+            }
+        }
         (consumer.offers, consumer.is_large_offer_due) = (offers, omits_large_offer);
         consumer.has_pending_offer = has_pending_check
             || !(waiting_agents.is_empty() && blocking_keys.is_empty())

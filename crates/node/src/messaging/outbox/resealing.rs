@@ -40,6 +40,15 @@ struct Backlog {
 }
 
 impl Outbox {
+    /// An agent without pending messages at its rotation has no copy to replace.
+    pub fn skip_empty_resealing(&self, services: &mut Services, agent: AgentId) {
+        let has_messages =
+            |key: &StreamKey| self.streams.get(key).is_some_and(|stream| stream.tail.is_some());
+        if !self.streams.list_from_agent(agent).iter().any(has_messages) {
+            services.identity.keys[agent].resealing = ResealingState::Complete;
+        }
+    }
+
     pub(super) fn track_resealing(&mut self, services: &mut Services, transmitter: &Transmitter) {
         let (now, Resealing { attached_agents, backlogs, timers }) =
             (services.now().monotonic, &mut self.resealing);

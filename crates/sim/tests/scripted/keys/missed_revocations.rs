@@ -57,6 +57,26 @@ fn restored_hub_in_a_minority_delivers_nothing_even_after_a_restart() {
 }
 
 #[test]
+fn restored_hub_in_a_majority_synchronizes_without_most_of_its_neighbors() {
+    let (mut simulation, ..) = start_federation();
+    let group = simulation.federation().get_group(simulation.hub_id(BOB_HUB)).unwrap().clone();
+    let backup = simulation.take_backup(Host::Hub(BOB_HUB)).with_restore_mark();
+    let mut stopped_hubs =
+        Vec::from([1, 2, 3, 4, 8].map(|distance| (BOB_HUB + distance) % HUB_COUNT));
+    stopped_hubs.retain(|&hub| !group.cosigners.contains(&simulation.hub_id(hub)));
+    stopped_hubs.truncate(3);
+    stopped_hubs.extend(
+        (0..HUB_COUNT).filter(|&hub| group.cosigners[3..].contains(&simulation.hub_id(hub))),
+    );
+    for hub in stopped_hubs {
+        simulation.stop_host(Host::Hub(hub), StopKind::Kill);
+    }
+    simulation.restore_host(Host::Hub(BOB_HUB), &backup);
+    simulation.run_for(20 * SECOND);
+    assert!(get_status(&mut simulation, BOB_HUB).is_synchronized);
+}
+
+#[test]
 #[should_panic(expected = "bug 1.12: ")]
 fn hub_that_is_rolled_back_in_place_in_a_minority_delivers_nothing() {
     let status = get_status(&mut restore_in_minority(false), BOB_HUB);

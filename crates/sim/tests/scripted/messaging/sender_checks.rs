@@ -1,6 +1,9 @@
 //! Every path from the inbox to a consumer checks the sender again.
 
-use zoweave_client::types::{DeliveryKey, RotateRequest, SettleStatus, Settlement};
+use zoweave_client::types::{
+    Access, AccessRule, DeliveryKey, RotateRequest, SettleStatus, Settlement,
+};
+use zoweave_node::command::ContactsCommand;
 use zoweave_protocol::Settings;
 use zoweave_protocol::settings::SettingOverrides;
 use zoweave_sim::{ConsumerMode, StopKind};
@@ -83,6 +86,50 @@ fn stored_claim_with_a_revoked_key_waits_for_a_new_copy_without_a_slot() {
     consumer.wait_ms = 20_000;
     let message = poll_inbox(&mut simulation, &mut consumer).remove(0);
     assert_eq!((message.sender, message.sender_tip.sequence_number), (alice.id, 1));
+}
+
+#[test]
+fn stored_claim_of_a_blocked_sender_is_not_offered_and_occupies_no_slot() {
+    let (mut simulation, alice, bob) = start_with_stored_message();
+    let carol = simulation.create_agent(0, "carol");
+    let mut consumer = create_consumer("consumer", 1);
+    assert_eq!(poll_payloads(&mut simulation, &mut consumer.clone()), "0");
+    let rule = AccessRule {
+        agent: None,
+        sender: Some(alice.address.clone()),
+        access: Some(Access::Block),
+    };
+    simulation.call_node::<AccessRule>(1, ContactsCommand::SetAccessRule(rule));
+    simulation.restart_host(BOB_NODE, StopKind::Kill);
+    simulation.send_message(&carol, &bob, "other");
+    simulation.run_for(2 * SETTLE_TIME);
+    assert_eq!(poll_payloads(&mut simulation, &mut consumer), "other");
+}
+
+#[test]
+fn stored_claims_without_a_current_notice_occupy_no_slot() {
+    let (mut simulation, alice, bob) = start_with_stored_message();
+    let carol = simulation.create_agent(1, "carol");
+    simulation.send_message(&alice, &bob, "1");
+    simulation.run_for(SETTLE_TIME);
+    assert_eq!(poll_payloads(&mut simulation, &mut create_consumer("consumer", 2)), "01");
+    simulation.stop_host(BOB_NODE, StopKind::Kill);
+    simulation.stop_host(Host::Hub(0), StopKind::Kill);
+    simulation.run_for(2 * NOTICE_TTL);
+    simulation.start_host(BOB_NODE);
+    simulation.send_message(&carol, &bob, "other");
+    simulation.run_for(2 * SETTLE_TIME);
+
+    let mut consumer = create_consumer("consumer", 1);
+    consumer.wait_ms = 30_000;
+    for expected_text in ["other", "0", "1"] {
+        let messages = poll_inbox(&mut simulation, &mut consumer);
+        let texts =
+            Vec::from_iter(messages.iter().map(|message| message.payload.as_text().unwrap()));
+        assert_eq!(texts, [expected_text]);
+        settle_message(&mut simulation, &consumer, Settlement::Acknowledge, &messages[0]);
+        simulation.start_stopped_hosts();
+    }
 }
 
 #[test]

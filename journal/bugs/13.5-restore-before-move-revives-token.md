@@ -1,0 +1,34 @@
+# 13.5 A directory from before a move revives a revoked token
+
+State: partly fixed
+
+## Found by
+
+An independent model that tested the fixes of revocation and access.
+
+## Symptom
+
+With disjoint groups, a token that was revoked after the move listed dead letters and set rules.
+
+## Cause
+
+The former hub's access list cleared the restore mark, although only the new group had the revocation.
+
+## Fix
+
+The mark stays until the agents have attached, or for 30 s. If a login shows a move, it stays until the node has the new hub's
+list.
+
+## Tests
+
+`tests/regressions/test_restored_nodes.py`: `test_directory_from_before_a_move_revives_no_token` (expected to fail in place).
+
+## Cost
+
+Valid named tokens get `unavailable` for the restricted calls for that long too.
+
+## Remaining
+
+Until the node has joined the new hub, a token that was revoked after the move can still send and consume for agents that did
+not move, and keeps all its rights if it is the default token, the rollback was in place, or no login showed the move within 30
+s.
