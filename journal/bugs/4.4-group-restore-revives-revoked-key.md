@@ -47,7 +47,7 @@ The random driver runs the operator's command while it heals.
 ## Replaced tests
 
 `stores_and_backups_of_each_format_version_keep_their_contents` restored both hubs and both nodes, and expected their tasks to continue.
-It now restores both nodes with either hub, in two cases, with the same assertions.
+It now restores both nodes with either hub, in two cases, with the same assertions. A third case restores all four and runs `--lost-rotations`.
 
 ## Remaining
 

@@ -42,7 +42,7 @@ These scripted tests assumed that a plain message leaves without a confirmation:
 | `message_of_a_task_leaves_only_after_its_version_is_confirmed` | The plain message must now wait too. |
 | `running_node_reports_a_plain_send_again_if_its_primary_lost_the_report` | The delivery is asserted after the hub's restart instead of before it. |
 | `burst_takes_as_many_round_trips_as_one_message`, `first_message_between_two_hubs_waits_for_one_dial_only` | Exactly four hops more, for the confirmation |
-| `paused_peer_does_not_delay_other_peers`, `power_loss_of_the_former_hub_delays_no_lookup` | Same limits, but the failing hub is not the sender's backup. A silent backup now delays sends as it delays claims, by about a second. |
+| `paused_peer_does_not_delay_other_peers`, `power_loss_of_the_former_hub_delays_no_lookup` | Same limits, but the failing hub is not the sender's backup. A silent backup now delays sends as it delays claims, by about a second. Two tests named `…_by_one_suspicion_timeout` bound that case. |
 | `quota_of_the_next_hub_evicts_nothing_and_blocks_no_other_recipient` | The recipient's hub stops after the sends. With two hubs, sends now need both. |
 | `hub_acknowledges_no_envelope_whose_write_failed`, on real processes | Three hubs instead of two, for the same reason. |
 | `answers_to_receipts_accompany_later_frames` | The same maximum of frames. The count was exact, but with the new timing one or two answers share a frame. |

@@ -29,7 +29,7 @@ Up to one read per group for each watched agent that has rotated.
 
 ## Replaced tests
 
-`peer_brings_back_a_rotation_that_the_group_and_the_node_have_lost` asserted that the rotation was still lost after 1 s. It now asserts that at the start.
+`peer_brings_back_a_rotation_that_the_group_and_the_node_have_lost` asserted that the rotation was still lost after 1 s. It now asserts that while the peer is paused.
 
 ## Remaining
 

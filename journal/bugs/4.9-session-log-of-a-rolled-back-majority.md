@@ -23,7 +23,8 @@ forge one, and after crashes alone no counter exceeds the hub's own.
 
 ## Tests
 
-In `crates/sim/tests/scripted/rollbacks.rs`: `running_node_reveals_a_rollback_of_both_hubs` and `running_node_reveals_a_rollback_of_a_majority`.
+In `crates/sim/tests/scripted/rollbacks.rs`: `running_node_reveals_a_rollback_of_both_hubs` and `running_node_reveals_a_rollback_of_a_majority`,
+which also requires that the rollback stays undetected without the counters.
 `rollback_of_both_hubs_is_detected_without_a_running_node` is expected to fail.
 
 ## Cost

@@ -151,13 +151,21 @@ impl CommonConfig {
 
     /// Creates the store, unless the operator has put one in `data_directory`. `config_path` appears
     /// last, so that an interrupted `init` can be repeated.
-    pub fn complete_directory(config_path: &Path, config_text: &str) -> std::io::Result<()> {
+    pub fn complete_directory(
+        config_path: &Path,
+        config_text: &str,
+        is_restored: bool,
+    ) -> std::io::Result<()> {
         let pending_path = config_path.with_added_extension("pending");
         files::replace_file(&pending_path, config_text)?;
         let config =
             ConfigFile::load(&pending_path).and_then(|mut file| Self::take_from(&mut file));
         let data_directory = config.map_err(std::io::Error::other)?.data_directory;
         crate::store::disk::create_store(&data_directory).map_err(std::io::Error::other)?;
+        if is_restored {
+            crate::store::disk::mark_store_restored(&data_directory)
+                .map_err(std::io::Error::other)?;
+        }
         files::rename_durably(&pending_path, config_path)
     }
 

@@ -43,9 +43,49 @@ fn extract_archives(version: u32, suffixes: &[&str], hub_count: usize) -> TestFe
     TestFederation::open(directory, Topology { hub_count, node_count: hub_count })
 }
 
+/// No intact hub can supply what a backup lacks. This is a group restore, so the restored nodes need
+/// `--lost-rotations`, and their tasks and waiting mail fail.
+async fn check_restore_of_all_processes(version: u32) {
+    let mut federation = extract_fixture(version);
+    for (role, index) in [("hub", 0), ("hub", 1), ("node", 0), ("node", 1)] {
+        let arguments = format!("{role} restore {role}-{index} backups/{role}-{index}");
+        run_command(federation.path(), &arguments);
+    }
+    let [first_hub, second_hub] = &mut federation.hubs[..] else { unreachable!() };
+    tokio::try_join!(first_hub.start(), second_hub.start()).unwrap();
+    let status = run_json_command(federation.path(), "hub status hub-1");
+    assert!(status["backlog"]["total"]["envelope_count"].as_u64() >= Some(1), "{status}");
+
+    for (index, name, stored_number) in [(1, "bob", 0), (0, "alice", 2)] {
+        federation.nodes[index].process.start().unwrap();
+        let (client, name) = (federation.nodes[index].client.clone(), name.parse().unwrap());
+        retry_until_ok(async || {
+            let reason = client.get_agent(&name).await?.wait_reason.unwrap_or_default();
+            anyhow::ensure!(reason.contains("--lost-rotations"), "wait_reason is {reason:?}");
+            Ok(())
+        })
+        .await
+        .unwrap();
+        let arguments = format!("agent recover --all --lost-rotations 1 --node node-{index}");
+        run_command(federation.path(), &arguments);
+        assert!(client.get_agent(&name).await.unwrap().fence >= stored_number + 2);
+    }
+    let rules = run_json_command(federation.path(), "contact list-rules --node node-1");
+    assert_eq!(rules[0]["access"], "block");
+    let (alice, bob) =
+        (federation.open_agent(0, "alice").await, federation.open_agent(1, "bob").await);
+    submit_text(&alice, &bob, "after the upgrade").await;
+    assert_eq!(receive_text(&mut start_consumer(&bob)).await, "after the upgrade");
+    assert!(alice.client().list_tasks(None).await.unwrap().is_empty());
+    assert_eq!(bob.client().list_tasks(None).await.unwrap()[0].state, TaskState::Failed);
+    federation.stop().await.unwrap();
+}
+
 #[tokio::test]
 async fn stores_and_backups_of_each_format_version_keep_their_contents() {
-    // A restore of both hubs is a group restore, after which restored nodes end their tasks.
+    for version in RELEASED_FORMAT_VERSIONS {
+        check_restore_of_all_processes(version).await;
+    }
     let cases =
         RELEASED_FORMAT_VERSIONS.map(|version| [None, Some(0), Some(1)].map(|hub| (version, hub)));
     for (version, restored_hub) in cases.concat() {

@@ -93,7 +93,8 @@ impl Lookup {
         outcome: Option<MergeOutcome>,
     ) -> SubmissionResult {
         let Submission { tag, agent, home, .. } = *submission;
-        let tip = witness.get_agent(context, agent).map(|entry| entry.key_state.tip);
+        let entry = witness.get_agent(context, agent);
+        let tip = entry.as_ref().map(|entry| entry.key_state.tip);
         let last_shown = submission.events.last().map_or(0, |event| event.sequence_number());
         let has_later_events = tip.is_some_and(|tip| tip.sequence_number > last_shown);
         let has_evidence = witness.has_evidence(context, agent);
@@ -120,7 +121,9 @@ impl Lookup {
             later_events = witness.read_log(context, agent, last_shown + 1, MAX_PAGE_LENGTH);
         }
         let is_current = witness.is_current_in(home);
-        let result = SubmissionResult { tag, outcome, tip, is_current, later_events };
+        let needs_owner_proof = entry.is_some_and(|entry| witness.needs_owner_proof(home, &entry));
+        let result =
+            SubmissionResult { tag, outcome, tip, is_current, later_events, needs_owner_proof };
         self.limiter.charge_reply(context, link, &result);
         result
     }

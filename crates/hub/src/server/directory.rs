@@ -52,6 +52,7 @@ impl HubDirectory {
         let NewHub { name, operator, address, location, listen, admin_listen } = hub;
         HubDescriptor::validate_name(&name).map_err(io::Error::other)?;
         let secrets_directory = CommonConfig::create_directories(&path.join(Self::CONFIG_FILE))?;
+        let has_existing_key = secrets_directory.join(KEY_FILE).try_exists()?;
         for file_name in [KEY_FILE, ADMIN_TOKEN_FILE] {
             files::adopt_or_create_seed_file(&secrets_directory.join(file_name))?;
         }
@@ -66,7 +67,12 @@ impl HubDirectory {
              listen = \"{listen}\"\n\
              admin_listen = \"{admin_listen}\"\n"
         );
-        CommonConfig::complete_directory(&path.join(Self::CONFIG_FILE), &config_text)?;
+        // A hub with this key may have run before, so the new store may lack what it signed.
+        CommonConfig::complete_directory(
+            &path.join(Self::CONFIG_FILE),
+            &config_text,
+            has_existing_key,
+        )?;
         Ok(descriptor)
     }
 

@@ -31,8 +31,8 @@ impl PresentedState {
         move_count: u32,
         min_trusted_number: u64,
     ) -> bool {
-        let NodeState { mail_fence, version, attached_epoch, .. } = self.node;
-        let is_epoch_unknown = version != StateVersion::default()
+        let NodeState { mail_fence, version, attached_epoch, has_attached, .. } = self.node;
+        let is_epoch_unknown = (has_attached || version != StateVersion::default())
             && version.epoch.move_count == move_count
             && last.map_or(min_trusted_number > 0, |last| version.epoch > last.epoch)
             && Some(version.epoch) > entry.map(|entry| entry.version.epoch);
@@ -51,7 +51,8 @@ pub(super) fn check_freshness(
     last: Option<Attachment>,
     entry: Option<SessionSummary>,
 ) -> Freshness {
-    let NodeState { fence, mail_fence, version, is_recovering, attached_epoch } = presented.node;
+    let NodeState { fence, mail_fence, version, is_recovering, attached_epoch, .. } =
+        presented.node;
     let has_reached_fence = presented.sequence_number >= fence
         || mutation::is_removed(Rule::TipReachesFenceBeforeAttach);
     let has_recovered =

@@ -10,7 +10,7 @@ use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::view::{ViewReply, ViewRequest, VoterStatus};
 use zoweave_protocol::{HubId, Instant, View};
 
-use super::failure_detector::get_round_trip;
+use super::failure_detector::{SUSPICION_TIMEOUTS, get_round_trip};
 use super::log_copy::CopyMode;
 use super::member::{Decision, Member};
 use super::requests::Purpose;
@@ -26,9 +26,13 @@ pub(super) struct Roles {
     pub has_nodes: bool,
     /// The backup that refused a report, or did not install the log.
     pub failed_backup: Option<HubId>,
+    /// Whether this hub could confirm no report, because its own group stores no rollback counter.
+    pub is_counter_stalled: bool,
     is_stopping: bool,
     handover: Handover,
     suspected_since: Option<Instant>,
+    /// When a primary with a stalled counter replaces a backup that has not taken over.
+    takeover_deadline: Option<Instant>,
 }
 
 #[derive(Default, Clone, Copy, PartialEq, Eq)]
@@ -101,6 +105,7 @@ impl Member {
     /// Starts a proposal if there is a cause, and withdraws a pre-vote whose cause has ended.
     pub fn update_roles(&mut self, context: &mut Context, witness: &Witness) {
         self.update_handover(context);
+        self.poll_takeover_deadline(context);
         if self.is_proposing() {
             return;
         }
@@ -149,6 +154,7 @@ impl Member {
         // With two members, every majority includes the home hub.
         let has_capacity = self.group.cosigners.len() > 1
             && self.roles.has_nodes
+            && !self.roles.is_counter_stalled
             && !context.io.store.is_disk_full();
         (self.hub == self.group.home || has_capacity) && !self.roles.is_stopping
     }
@@ -216,7 +222,23 @@ impl Member {
         has_log && witness.has_caught_up(self.hub)
     }
 
-    /// A primary that stops, or whose disk is full or stalled, resigns. It serves until it is deposed.
+    /// Nodes join only the backup, so no other member takes over if its counter is stalled too.
+    fn poll_takeover_deadline(&mut self, context: &Context) {
+        let Some(view) = self
+            .get_serving_view()
+            .filter(|_| self.roles.is_counter_stalled && self.roles.has_nodes)
+        else {
+            return self.roles.takeover_deadline = None;
+        };
+        let deadline = context.io.now.monotonic + *SUSPICION_TIMEOUTS.end();
+        if self.wakeup.poll_deadline(context, *self.roles.takeover_deadline.get_or_insert(deadline))
+        {
+            (self.roles.failed_backup, self.roles.takeover_deadline) = (Some(view.backup), None);
+        }
+    }
+
+    /// A primary that stops, whose disk is full or stalled, or whose counter is stalled, resigns. It
+    /// serves until it is deposed.
     fn update_handover(&mut self, context: &mut Context) {
         let Some(primary) = &mut self.primary else {
             return self.roles.handover = Handover::Unneeded;
@@ -230,7 +252,11 @@ impl Member {
             self.wakeup.poll_deadline(context, deadline)
                 && unanswered_since.is_none_or(|oldest| oldest > time)
         });
-        if !(self.roles.is_stopping || stalled_since.is_some() || context.io.store.is_disk_full()) {
+        if !(self.roles.is_stopping
+            || self.roles.is_counter_stalled
+            || stalled_since.is_some()
+            || context.io.store.is_disk_full())
+        {
             self.roles.handover = Handover::Unneeded;
         } else if self.roles.handover == Handover::Unneeded && self.group.cosigners.len() > 1 {
             self.roles.handover = Handover::Requested;

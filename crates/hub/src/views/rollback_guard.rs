@@ -17,7 +17,7 @@ use zoweave_runtime::store::RestoreMark;
 use zoweave_runtime::{Store, Table};
 
 use super::Views;
-use super::failure_detector::get_round_trip;
+use super::failure_detector::{SUSPICION_TIMEOUTS, get_round_trip};
 use super::requests::Purpose;
 use super::voter::get_counter_value;
 use crate::{Context, Event, table_ids};
@@ -25,6 +25,8 @@ use crate::{Context, Event, table_ids};
 const COUNTER_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a counter that a confirmation awaits may take at the fastest members, beyond a round trip.
 const REQUIRED_COUNTER_TIMEOUT: Duration = Duration::from_millis(50);
+/// A counter that no majority stores within this time is stalled.
+const STALL_TIMEOUT: Duration = *SUSPICION_TIMEOUTS.end();
 /// With this many unreplicated counters, further batches share the next one.
 const MAX_REPLICATION_COUNT: usize = 32;
 
@@ -60,6 +62,8 @@ pub(super) struct RollbackGuard {
     /// The members that stored that counter first. With this hub they are a majority.
     fastest_members: Vec<HubId>,
     coalescer: Coalescer,
+    /// Whether the oldest replication has passed its `stall_time`.
+    is_stalled: bool,
 }
 
 struct Replication {
@@ -70,6 +74,7 @@ struct Replication {
     replicas: Vec<HubId>,
     /// When the other members get the counter too.
     fallback_time: Option<Instant>,
+    stall_time: Instant,
 }
 
 /// Returns the counter in a hub's store.
@@ -87,6 +92,7 @@ impl RollbackGuard {
             replicated_value: 0,
             fastest_members: Vec::new(),
             coalescer: Coalescer::default(),
+            is_stalled: false,
         }
     }
 
@@ -143,7 +149,9 @@ impl RollbackGuard {
 
     pub fn next_timeout(&self) -> Option<Instant> {
         let fallback_times = self.replications.iter().filter_map(|open| open.fallback_time);
-        fallback_times.chain(self.get_write_time()).min()
+        let stall_time =
+            self.replications.front().filter(|_| !self.is_stalled).map(|open| open.stall_time);
+        fallback_times.chain(stall_time).chain(self.get_write_time()).min()
     }
 
     fn get_write_time(&self) -> Option<Instant> {
@@ -168,8 +176,15 @@ impl Views {
             own.store_counter(context, done.counter);
             guard.phase = Phase::Replicated;
         }
-        if guard.phase != previous_phase {
-            self.members.values_mut().for_each(|member| member.wakeup.request_flush());
+        let now = context.io.now.monotonic;
+        guard.is_stalled = guard.replications.front().is_some_and(|open| open.stall_time <= now);
+        for member in self.members.values_mut() {
+            // In the hub's own group, a view change would need the same majority.
+            let is_stalled = guard.is_stalled && member.group.home != member.hub;
+            let was_stalled = std::mem::replace(&mut member.roles.is_counter_stalled, is_stalled);
+            if guard.phase != previous_phase || is_stalled != was_stalled {
+                member.wakeup.request_flush();
+            }
         }
     }
 
@@ -199,6 +214,7 @@ impl Views {
                 recipients,
                 replicas,
                 fallback_time,
+                stall_time: now + STALL_TIMEOUT,
             });
             guard.coalescer.record_batch(Spacing::fixed(COUNTER_INTERVAL), now, 1);
         }

@@ -235,6 +235,9 @@ impl Identity {
         result: SubmissionResult,
     ) {
         let Request { id, tip, first_event } = request;
+        if result.is_current && result.needs_owner_proof {
+            self.record_group_restore(&context.io.store, id);
+        }
         let controller = &self.keys[id];
         let is_departing = controller.departure().is_some();
         let next_event = match (result.outcome, result.tip) {

@@ -97,6 +97,13 @@ impl Identity {
         (previous_state == Some(state)).then_some(LOGIN_RETRY_DELAY)
     }
 
+    /// A cosigner's report can precede the home hub's `NeedOwnerProof`, and so can its permit.
+    pub(super) fn record_group_restore(&mut self, store: &Store, id: AgentId) {
+        if self.may_have_lost_rotations(store, id) && self.keys[id].departure().is_none() {
+            self.sessions.replace_owner_proof_state(id, OwnerProofState::MissingRotationBound);
+        }
+    }
+
     /// Returns the key for an owner proof, if the hub has asked for one and the node can give it.
     pub(super) fn derive_owner_key(&mut self, store: &Store, id: AgentId) -> Option<SigningKey> {
         self.sessions[id].owner_proof_state.filter(|_| !self.may_have_lost_rotations(store, id))?;
@@ -107,7 +114,8 @@ impl Identity {
 
     /// Whether both the node and its group may have lost events. Only an ordinary one cannot fork then.
     pub(super) fn is_log_incomplete(&self, store: &Store, id: AgentId) -> bool {
-        self.sessions[id].owner_proof_state.is_some() && self.may_have_lost_rotations(store, id)
+        (self.sessions[id].owner_proof_state.is_some() || self.rotation_targets.contains_key(&id))
+            && self.may_have_lost_rotations(store, id)
     }
 
     fn may_have_lost_rotations(&self, store: &Store, id: AgentId) -> bool {

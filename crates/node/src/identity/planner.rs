@@ -90,6 +90,11 @@ impl Identity {
         self.apply_journal(context, id);
         self.decide_permit_of_removed_group(context, id);
         self.continue_lost_rotations(context, id);
+        let must_defer_change = self.keys[id].pending_change().is_some()
+            && self.is_log_incomplete(&context.io.store, id);
+        if must_defer_change {
+            self.keys[id].discard_change_preparation();
+        }
         let controller = &self.keys[id];
         if !controller.has_pending_rotation() {
             self.sessions.discard_rotation_grant(id);
@@ -111,12 +116,7 @@ impl Identity {
             _ if controller.departure().is_some() => self.plan_departure(context, links, id),
             Phase::Retired => None,
             Phase::Recovering(_) => self.plan_recovery(context, links, id),
-            Phase::Active
-                if controller.pending_change().is_some()
-                    && self.is_log_incomplete(&context.io.store, id) =>
-            {
-                self.plan_attach(links, id)
-            }
+            Phase::Active if must_defer_change => self.plan_attach(links, id),
             Phase::Active if controller.has_pending_rotation() => {
                 self.plan_rotation(context, links, id)
             }

@@ -56,7 +56,7 @@ impl NodeDirectory {
         files::replace_file(&federation_path, &federation.file().to_json())?;
         let config_text =
             format!("# docs/configuration.md describes every key.\nlisten = \"{listen}\"\n");
-        CommonConfig::complete_directory(&path.join(Self::CONFIG_FILE), &config_text)
+        CommonConfig::complete_directory(&path.join(Self::CONFIG_FILE), &config_text, false)
     }
 
     pub fn load(path: &Path) -> Result<Self, ConfigError> {

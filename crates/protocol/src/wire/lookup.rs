@@ -150,6 +150,8 @@ pub struct SubmissionResult {
     pub is_current: bool,
     /// The first page of the hub's events after the last submitted one.
     pub later_events: Vec<KeyEvent>,
+    /// A group restore has followed the agent's last login, so the group may lack events after `tip`.
+    pub needs_owner_proof: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -243,6 +245,13 @@ impl Answer {
 impl SubmissionResult {
     /// The result of a hub that does not itself store the log.
     pub fn from_outcome(tag: u64, outcome: SubmissionOutcome) -> Self {
-        Self { tag, outcome, tip: None, is_current: false, later_events: Vec::new() }
+        Self {
+            tag,
+            outcome,
+            tip: None,
+            is_current: false,
+            later_events: Vec::new(),
+            needs_owner_proof: false,
+        }
     }
 }

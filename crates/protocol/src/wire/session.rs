@@ -167,6 +167,8 @@ pub struct NodeState {
     pub is_recovering: bool,
     /// The latest epoch of this process. It is never stored.
     pub attached_epoch: Option<Epoch>,
+    /// The store shows an attach or a rotation, so the agent is not new even at the default `version`.
+    pub has_attached: bool,
 }
 
 /// The process that had the agent before an attach.

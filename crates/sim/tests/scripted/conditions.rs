@@ -209,8 +209,12 @@ fn peer_brings_back_a_rotation_that_the_group_and_the_node_have_lost() {
         simulation.restore_disk(Host::Node(0), &backup);
         simulation.node_config_mut(0).keyring = keyring;
         (0..6).for_each(|hub| simulation.restore_disk(Host::Hub(hub), &Backup::default()));
+        simulation.pause_host(Host::Node(bob.node));
         simulation.start_stopped_hosts();
+        simulation.wait_for_state(&alice, zoweave_client::types::AgentState::Attached);
+        simulation.run_for(SECOND);
         assert_eq!(simulation.get_agent_info(&alice).tip.sequence_number, 0);
+        simulation.resume_host(Host::Node(bob.node));
         simulation.run_for(SECOND);
 
         let [sender, recipient] = if is_peer_sender { [&bob, &alice] } else { [&alice, &bob] };

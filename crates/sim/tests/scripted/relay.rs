@@ -337,9 +337,23 @@ fn sender_resends_at_once_what_a_restored_hub_lost() {
 
 #[test]
 fn paused_peer_does_not_delay_other_peers() {
+    assert_delivery_despite_paused_peer(false, Duration::from_millis(300));
+}
+
+/// The pause precedes the send by 300 ms, and the suspicion timeout is 1 s.
+#[test]
+fn paused_backup_delays_other_peers_by_one_suspicion_timeout() {
+    assert_delivery_despite_paused_peer(true, Duration::from_secs(1));
+}
+
+fn assert_delivery_despite_paused_peer(is_backup: bool, timeout: Duration) {
     let Fixture { mut simulation, bob, .. } = Fixture::start(Quotas::default());
     let (alice, carol) = (simulation.create_agent(0, "alice"), simulation.create_agent(2, "carol"));
-    crate::session_log::exclude_as_backup(&mut simulation, 0, 1);
+    if is_backup {
+        crate::session_log::select_as_backup(&mut simulation, 0, 1);
+    } else {
+        crate::session_log::exclude_as_backup(&mut simulation, 0, 1);
+    }
     for recipient in [&bob, &carol] {
         let message = simulation.send_message(&alice, recipient, "first contact");
         simulation.assert_delivered(message);
@@ -349,7 +363,7 @@ fn paused_peer_does_not_delay_other_peers() {
         (0..48).map(|_| simulation.send_message(&alice, &bob, vec![0u8; 1 << 20])).collect();
     simulation.run_for(Duration::from_millis(300));
     let unaffected = simulation.send_message(&alice, &carol, "unaffected");
-    simulation.run_for(Duration::from_millis(300));
+    simulation.run_for(timeout);
     assert!(simulation.get_result(unaffected).is_some());
     simulation.resume_host(HUB);
     stalled

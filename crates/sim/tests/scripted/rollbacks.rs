@@ -137,8 +137,31 @@ fn rollback_of_both_hubs_is_detected_without_a_running_node() {
     assert!(is_rollback_of_two_hubs_detected(true), "bug 4.9: the handler ran twice");
 }
 
+fn is_rollback_of_majority_detected(are_counters_dropped: bool) -> bool {
+    let (mut simulation, alice, bob) = start_pair(6);
+    let message = store_message(&mut simulation, &alice, &bob);
+    let survivors = &list_other_hubs(&[Host::Hub(0), HOME, find_backup(&mut simulation)])[..2];
+    let hosts = list_other_hubs(survivors).into_iter().chain([NODE]);
+    let backups: Vec<_> = hosts.map(|host| (host, simulation.take_backup(host))).collect();
+    // Stopped hubs have no frames in flight, and no later state than the backups.
+    survivors.iter().for_each(|&hub| simulation.stop_host(hub, StopKind::Kill));
+    if are_counters_dropped {
+        simulation.filter_frames(FrameAction::Drop, |_, _, frame| {
+            matches!(frame, Frame::Session(SessionFrame::Counters(_)))
+        });
+    }
+    process_message(&mut simulation, message);
+    is_restore_detected(simulation, backups, &bob, message)
+}
+
 #[test]
 fn running_node_reveals_a_rollback_of_a_majority() {
+    assert!(is_rollback_of_majority_detected(false));
+    assert!(!is_rollback_of_majority_detected(true), "the detection must depend on the counters");
+}
+
+#[test]
+fn rollback_of_a_majority_is_detected_after_a_partition() {
     let (mut simulation, alice, bob) = start_pair(6);
     let message = store_message(&mut simulation, &alice, &bob);
     let survivors = &list_other_hubs(&[Host::Hub(0), HOME, find_backup(&mut simulation)])[..2];
@@ -337,4 +360,34 @@ fn crash_before_a_view_with_a_copying_backup_is_accepted_causes_no_recovery() {
     simulation.clear_frame_filter();
     simulation.start_stopped_hosts();
     assert_eq!(wait_for_fence(&mut simulation, &bob), 0);
+}
+
+#[test]
+fn acting_primary_whose_own_group_has_no_majority_is_replaced() {
+    let mut case_count = 0;
+    for home in 0..12 {
+        let options = Options { hub_count: 12, node_hubs: vec![home], ..Options::default() };
+        let mut simulation = Simulation::start(options);
+        let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(0, "bob"));
+        simulation.run_for(SETTLE_TIME);
+        let backup = simulation.get_hub_status(home).views[0].view.unwrap().backup;
+        simulation.stop_host(Host::Hub(home), StopKind::Kill);
+        deliver_message(&mut simulation, &alice, &bob);
+
+        let (federation, home_id) = (simulation.federation().clone(), simulation.hub_id(home));
+        let [served, own] = [home_id, backup].map(|hub| federation.get_group(hub).unwrap());
+        let mut stopped = Vec::from_iter(own.cosigners.iter().filter(|hub| **hub != home_id));
+        stopped.sort_by_key(|hub| served.contains(**hub));
+        stopped.truncate(3 - usize::from(own.contains(home_id)));
+        if stopped.iter().filter(|hub| served.contains(***hub)).count() > 1 {
+            continue;
+        }
+        for &hub in stopped {
+            simulation.stop_host(Host::Hub(federation.get_index(hub).unwrap()), StopKind::Kill);
+        }
+        let delay = deliver_message(&mut simulation, &alice, &bob);
+        assert!(delay < Duration::from_secs(45), "home={home} delay={delay:?}");
+        case_count += 1;
+    }
+    assert!(case_count > 0);
 }

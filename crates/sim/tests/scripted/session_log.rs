@@ -56,6 +56,19 @@ pub fn exclude_as_backup(simulation: &mut Simulation, home: usize, hub: usize) {
     );
 }
 
+/// Restarts the backup of the group of `home` until that is `hub`.
+pub fn select_as_backup(simulation: &mut Simulation, home: usize, hub: usize) {
+    for _ in 0..30 {
+        simulation.run_for(SETTLE_TIME);
+        let backup = simulation.get_hub_status(home).views[0].view.unwrap().backup;
+        match simulation.federation().get_index(backup).unwrap() {
+            index if index == hub => return,
+            index => simulation.restart_host(Host::Hub(index), StopKind::Kill),
+        }
+    }
+    panic!("hub={hub} did not become the backup of home={home}");
+}
+
 pub fn wait_for_fence(simulation: &mut Simulation, agent: &Agent) -> u32 {
     simulation.wait_for_state(agent, AgentState::Attached).fence
 }

@@ -284,6 +284,16 @@ impl CatchUp {
             false
         });
         let quorum = if may_finish { self.finish_catch_up(context, replica) } else { None };
+        if self.state().is_current()
+            && (self.member != replica.group.home
+                || self.restores.is_home_version_confirmed(&replica.group))
+        {
+            self.restores.record_disk_state(
+                self.member,
+                DiskState::Intact,
+                context.io.now.monotonic,
+            );
+        }
         self.record_settlement(&mut context.io.store, replica);
         quorum
     }
@@ -325,7 +335,6 @@ impl CatchUp {
             quorum = self.restores.check_quorum(context, replica, quorum)?;
         }
         restored_groups::record_catch_up(&mut context.io.store, replica.group.home);
-        self.restores.record_disk_state(self.member, DiskState::Intact, context.io.now.monotonic);
         self.merged.insert(self.member, MemberState::CaughtUp);
         self.agent_reads = AgentReads::default();
         self.notify_subscribers(context);

@@ -86,19 +86,35 @@ impl RestoreCheck {
         })
     }
 
-    fn check_cosigner(&mut self, context: &mut Context, group: &Group) -> bool {
-        let is_intact = |state: DiskState| match state {
+    fn is_intact(&self, state: DiskState) -> bool {
+        match state {
             DiskState::Unchecked => self.evidence_deadline.is_none(),
             _ => state == DiskState::Intact,
-        };
+        }
+    }
+
+    /// Whether a current home hub may report an intact disk. A restored one and a restored cosigner
+    /// must not confirm each other's federation version.
+    pub fn is_home_version_confirmed(&self, group: &Group) -> bool {
+        let states = || group.cosigners.iter().filter_map(|hub| self.disk_states.get(hub));
+        self.is_intact(self.get_disk_state(group.home))
+            || group.read_quorum() >= group.threshold()
+            || states().filter(|state| **state != DiskState::Restored).count() >= group.threshold()
+            || states().count() == group.cosigners.len()
+    }
+
+    fn check_cosigner(&mut self, context: &mut Context, group: &Group) -> bool {
+        let is_intact = |state| self.is_intact(state);
         let own_state = self.get_disk_state(context.hub_id);
         let peers = Vec::from_iter(group.cosigners.iter().filter(|hub| **hub != context.hub_id));
         let peer_states = || peers.iter().filter_map(|hub| self.disk_states.get(hub));
         let intact_count = peer_states().filter(|state| is_intact(**state)).count();
         // The federation file may be restored too. If `m` is even, `r` cosigners can all have missed
-        // its successor, but `t` cannot.
+        // its successor, but `t` cannot. An intact home hub has the version of every notice.
+        let home_count =
+            usize::from(self.disk_states.get(&group.home).copied().is_some_and(is_intact));
         let has_sources = intact_count >= group.read_quorum().min(peers.len())
-            && peer_states().count() >= group.threshold().min(peers.len());
+            && peer_states().count() + home_count >= group.threshold().min(peers.len());
         if is_intact(own_state) || has_sources || self.is_group_restore_recorded {
             return true;
         }

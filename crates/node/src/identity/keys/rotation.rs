@@ -170,6 +170,13 @@ impl Controller {
         prepared == Some(self.latest_key_state().tip.sequence_number)
     }
 
+    /// Makes the next event ordinary, unless the journal records a change at its sequence number.
+    pub(in crate::identity) fn discard_change_preparation(&mut self) {
+        if let Some(rotation) = &mut self.rotation {
+            rotation.prepared_sequence_number = None;
+        }
+    }
+
     /// Whether the pending rotation can wait, and would leave the agent without a notice while an
     /// acting primary serves it.
     pub fn needs_home_hub(&self) -> bool {

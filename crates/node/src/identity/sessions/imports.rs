@@ -208,6 +208,7 @@ impl Sessions {
             version: self[id].version,
             is_recovering,
             attached_epoch: self[id].attached_epoch,
+            has_attached: controller.is_tip_acknowledged() || controller.tip().sequence_number > 0,
         }
     }
 
