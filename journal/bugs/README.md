@@ -45,6 +45,9 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [13.4](13.4-second-identity-after-move.md) A directory from before a move creates a second identity
 - [13.5](13.5-restore-before-move-revives-token.md) A directory from before a move revives a revoked token
 - [13.6](13.6-failover-block-lost.md) A block from a failover does not hold after a restore
+- [14.1](14.1-upgraded-retry-runs-twice.md) A timely retry that waits during the upgrade runs twice
+- [14.3](14.3-markers-fill-session-log.md) Markers fill the session log, so a restore fails unclaimed mail
+- [14.8](14.8-restore-fails-long-lived-message.md) A restore fails a 7-day message although all clocks agree
 
 ## Fixed
 
@@ -184,3 +187,9 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [13.8](13.8-revoked-token-reads-and-cancels.md) After a known restore a revoked token reads results and cancels messages
 - [13.10](13.10-restored-alias-shadows-agent.md) A restored alias shadows a regained agent
 - [13.11](13.11-creation-at-refusing-hub.md) An agent is created at a hub that refuses the node, and a rotation warns falsely
+- [14.2](14.2-upgraded-record-other-payload.md) After the upgrade, a retry with another payload is delivered and never offered
+- [14.4](14.4-stop-discards-withdrawal.md) A stop discards a withdrawal
+- [14.5](14.5-detached-cancellation-undone.md) A restore undoes a cancellation that was made without a hub connection
+- [14.6](14.6-release-after-restore.md) A release after a restore makes a dead letter
+- [14.7](14.7-retry-rewrites-outcome.md) A retry rewrites `delivered` as `outcome_unknown`
+- [14.9](14.9-upgrade-hides-claimed-result.md) The upgrade from 0.1 hides a claimed result

@@ -308,7 +308,14 @@ fn compare_with_finished(
     let now = services.steady_time();
     let unprocessed = Failure { reason: FailureReason::Expired, may_have_been_processed: false };
     let is_replaceable = finished.result == Err(unprocessed) && finished.expires_at <= now;
-    match finished.send.compare_copy(finished.expires_at, content.send, header.expires_at, now) {
+    // The body of a finished message is deleted.
+    match finished.send.compare_copy(
+        finished.expires_at,
+        content.send,
+        header.expires_at,
+        now,
+        || false,
+    ) {
         SendRelation::Repeated | SendRelation::Conflicting if is_replaceable => SendRelation::Later,
         relation => relation,
     }
@@ -325,7 +332,21 @@ fn compare_with_unfinished(
         && message.task_context.is_none()
         && message.dead_letter_reason.is_none()
         && message.link.sender_sequence_number < header.sender_tip.sequence_number;
-    match message.send.compare_copy(message.copy.expires_at, content.send, header.expires_at, now) {
+    let describe_task =
+        |part: TaskPart| (part.compute_task_id(header.sender, header.message_id), part.state());
+    let has_same_body = || {
+        message.copy.queue == content.queue
+            && message.copy.task.map(describe_task) == content.task.map(describe_task)
+            && read_body(services.store(), message)
+                .is_some_and(|stored| stored.body.payload == content.body.payload)
+    };
+    match message.send.compare_copy(
+        message.copy.expires_at,
+        content.send,
+        header.expires_at,
+        now,
+        has_same_body,
+    ) {
         SendRelation::Conflicting if is_replaceable => SendRelation::Later,
         relation => relation,
     }

@@ -10,6 +10,7 @@ use zoweave_protocol::{FailureReason, SendId, Timestamp};
 
 use super::logged_claims::may_have_lost_claim;
 use super::tables::{InboxKey, InboxMessage, UNFINISHED};
+use crate::messaging::outbox::marker_quota::{MarkerKind, try_charge_marker};
 use crate::messaging::services::Services;
 use crate::messaging::transport::Receipt;
 
@@ -34,7 +35,7 @@ enum Marker {
     Unprocessed(Timestamp, FailureReason),
     /// The send's release with this number has ended all earlier claims.
     Released(SendId, u8),
-    /// A claim has followed that release.
+    /// A claim has followed that release, and so all earlier ones.
     ClaimedAgain(SendId, u8),
 }
 
@@ -54,7 +55,7 @@ pub(super) fn list_claim_markers(
     markers
 }
 
-/// Returns the markers that make the first `release_count` releases of a send obsolete.
+/// Returns the markers that make the first `release_count` releases of a send obsolete: at most one.
 pub(super) fn list_release_overrides(
     services: &Services,
     key: InboxKey,
@@ -62,8 +63,8 @@ pub(super) fn list_release_overrides(
     send_id: SendId,
     release_count: u8,
 ) -> Vec<LoggedClaim> {
-    let markers = (1..=release_count).map(|number| Marker::ClaimedAgain(send_id, number));
-    markers.map(|marker| build_marker(services, key, expires_at, marker)).collect()
+    let marker = Marker::ClaimedAgain(send_id, release_count);
+    Vec::from_iter((release_count > 0).then(|| build_marker(services, key, expires_at, marker)))
 }
 
 /// Returns the markers that accompany the claim of a receipt with `needs_logged_claim`.
@@ -99,6 +100,7 @@ pub(super) fn report_release(services: &mut Services, key: InboxKey, message: &m
         && message.failed_attempt_count == 0
         && message.release_count < MAX_RELEASE_COUNT
         && services.is_attached(key.agent)
+        && try_charge_marker(services, key.agent, MarkerKind::Release, message.copy.expires_at)
     {
         message.release_count += 1;
         let marker = Marker::Released(message.send.id, message.release_count);
@@ -113,9 +115,16 @@ pub(super) fn is_still_released(
     key: InboxKey,
     message: &InboxMessage,
 ) -> bool {
-    let (send_id, number) = (message.send.id, message.release_count);
-    is_imported(services, key, Marker::Released(send_id, number))
-        && !is_imported(services, key, Marker::ClaimedAgain(send_id, number))
+    // The releases since the recovery are not among the imports.
+    let send_id = message.send.id;
+    let latest_marker = (1..=message.release_count)
+        .flat_map(|number| {
+            [Marker::Released(send_id, number), Marker::ClaimedAgain(send_id, number)]
+        })
+        .rfind(|marker| is_imported(services, key, *marker));
+    matches!(latest_marker, Some(Marker::Released(..)))
+        && !(message.release_count + 1..=MAX_RELEASE_COUNT)
+            .any(|number| is_imported(services, key, Marker::ClaimedAgain(send_id, number)))
         && !is_imported(services, key, Marker::OutOfOrder)
         && !services.identity.may_lack_import(
             key.agent,

@@ -7,8 +7,8 @@ use zoweave_client::types::{TaskContext, TaskRole};
 use zoweave_protocol::{
     Failure, FailureReason, HubId, MessageId, Name, TaskId, TaskState, Timestamp,
 };
-use zoweave_runtime::Table;
 use zoweave_runtime::store::Migration;
+use zoweave_runtime::{Store, Table};
 
 use super::accounts::build_finished_account;
 use super::dead_letters::RETENTION;
@@ -20,6 +20,7 @@ use super::tables::{
     TASK_RESULTS, UNFINISHED,
 };
 pub use super::unused_queues::MARK_QUEUES_AS_USED;
+use crate::messaging::tasks::migrations::link_task_result;
 use crate::table_ids;
 
 const OLD_UNFINISHED: Table<InboxKey, OldMessage> = Table::new(table_ids::INBOX_UNFINISHED);
@@ -89,6 +90,7 @@ pub const ADD_UNFINISHED_IDENTITIES: Migration = Migration {
     name: "inbox_unfinished_identities",
     run_batch: |batch| {
         batch.rewrite_rows(&FORMAT_2_UNFINISHED, |store, key, old| {
+            link_applied_update(store, key, &old);
             store.put(&UNFINISHED, &key, &old.into());
         })
     },
@@ -125,6 +127,7 @@ pub const KEY_DEAD_LETTERS_BY_SEND: Migration = Migration {
             |store, key, (reason, failed_at, retained_until, old)| {
                 store.delete(&FORMAT_2_DEAD_LETTERS, &key);
                 store.delete(&FORMAT_2_DEAD_LETTER_EXPIRY, &(retained_until, key));
+                link_applied_update(store, key, &old);
                 let message = InboxMessage::from(old);
                 let key = (key, message.send.id);
                 store.put(
@@ -164,6 +167,13 @@ pub const COPY_PRUNED_UNTIL: Migration = Migration {
         })
     },
 };
+
+/// A task of format 1 has no `last_message`.
+fn link_applied_update(store: &mut Store, key: InboxKey, message: &Format2Message) {
+    if let Some(context) = message.task_context {
+        link_task_result(store, key.agent, key.sender, key.id, context);
+    }
+}
 
 /// The predecessor and the sender's sequence number.
 type Format2Link = (Option<MessageId>, u32);
@@ -302,7 +312,6 @@ impl From<OldMessage> for Format2Message {
 mod tests {
     use zoweave_protocol::content::TaskPart;
     use zoweave_protocol::{AgentId, Digest, Tip};
-    use zoweave_runtime::Store;
 
     use super::*;
 

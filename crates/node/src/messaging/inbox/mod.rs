@@ -52,7 +52,7 @@ use self::credit::WithheldCredit;
 use self::logged_claims::ClaimCollections;
 use self::mailbox_barriers::MailboxBarriers;
 use self::order::Gaps;
-pub(super) use self::send_comparison::find_answered_expiry;
+pub(super) use self::send_comparison::{derive_legacy_send_id, find_answered_expiry};
 use self::sender_checks::PendingChecks;
 use self::settle::Settlements;
 use self::streams::Streams;

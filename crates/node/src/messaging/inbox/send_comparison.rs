@@ -35,7 +35,7 @@ pub(super) enum SendRelation {
 impl RecordedSend {
     /// Without an identity, only `expires_at` distinguishes the messages with one id.
     pub fn new(send: Option<SendIdentity>, expires_at: Timestamp) -> Self {
-        let id = send.map_or(SendId(expires_at.0.to_be_bytes()), |send| send.id);
+        let id = send.map_or(derive_legacy_send_id(expires_at), |send| send.id);
         Self { id, latest: send, replaced_until: Timestamp::default() }
     }
 
@@ -51,20 +51,22 @@ impl RecordedSend {
         self.latest = Some(SendIdentity { id: send.id, ..longer.unwrap_or(send) });
     }
 
-    /// `steady_time` matters only if neither message has an identity.
+    /// `steady_time` matters only if neither message has an identity, and `has_same_body` if only
+    /// the copy has one.
     pub fn compare_copy(
         &self,
         recorded_expiry: Timestamp,
         send: Option<SendIdentity>,
         copy_expiry: Timestamp,
         steady_time: Timestamp,
+        has_same_body: impl Fn() -> bool,
     ) -> SendRelation {
         match (self.latest, send) {
             (Some(recorded), Some(send)) => compare_sends(&recorded, &send),
-            // The record has no digest, so only the application's `retry` says that the content is equal.
+            (None, Some(send)) if send.id == self.id => SendRelation::Same,
             (None, Some(send)) => {
                 match (send.accepted_at < recorded_expiry, send.may_repeat_lost_send) {
-                    (true, true) => SendRelation::Repeated,
+                    (true, true) if has_same_body() => SendRelation::Repeated,
                     (false, false) => SendRelation::Later,
                     _ => SendRelation::Conflicting,
                 }
@@ -78,8 +80,13 @@ impl RecordedSend {
     }
 }
 
+/// Returns the id of a send that version 0.1 or 0.2 accepted.
+pub fn derive_legacy_send_id(expires_at: Timestamp) -> SendId {
+    SendId(expires_at.0.to_be_bytes())
+}
+
 fn compare_sends(recorded: &SendIdentity, send: &SendIdentity) -> SendRelation {
-    let has_same_content = send.digest == recorded.digest;
+    let has_same_content = send.digest.is_some() && send.digest == recorded.digest;
     if send.id == recorded.id {
         SendRelation::Same
     } else if send.is_after_expiry_of(recorded) {
@@ -113,5 +120,43 @@ pub fn find_answered_expiry(
         Some(message) if message.position.is_some() => Some(message.copy.expires_at),
         Some(unclaimed) => Some(unclaimed.send.replaced_until).filter(|time| time.0 > 0),
         None => store.get(&FINISHED, &key).map(|finished| finished.expires_at),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Compares a copy that arrives at 110 with a record of version 0.2 that expired at 100.
+    fn compare_with_legacy_record(send: Option<SendIdentity>, has_same_body: bool) -> SendRelation {
+        let record = RecordedSend::new(None, Timestamp(100));
+        record.compare_copy(Timestamp(100), send, Timestamp(190), Timestamp(110), || has_same_body)
+    }
+
+    #[test]
+    fn retry_repeats_a_record_without_a_digest_only_if_the_bodies_are_equal() {
+        let retry = SendIdentity {
+            id: derive_legacy_send_id(Timestamp(190)),
+            digest: None,
+            accepted_at: Timestamp(90),
+            accepted_at_run_time: Timestamp(90),
+            lifetime_ms: 100,
+            sender_fence: 1,
+            may_repeat_lost_send: true,
+        };
+        assert_eq!(compare_with_legacy_record(Some(retry), true), SendRelation::Repeated);
+        assert_eq!(compare_with_legacy_record(Some(retry), false), SendRelation::Conflicting);
+        let recorded = SendIdentity { id: derive_legacy_send_id(Timestamp(100)), ..retry };
+        assert_eq!(compare_with_legacy_record(Some(recorded), false), SendRelation::Same);
+    }
+
+    #[test]
+    #[should_panic(expected = "bug 14.1: a timely retry without an identity is a new message")]
+    fn timely_retry_without_an_identity_is_no_new_message() {
+        assert_ne!(
+            compare_with_legacy_record(None, true),
+            SendRelation::Later,
+            "bug 14.1: a timely retry without an identity is a new message"
+        );
     }
 }

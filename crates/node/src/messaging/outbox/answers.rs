@@ -108,6 +108,8 @@ impl Outbox {
         key: EnvelopeKey,
         answer: TransferAnswer,
     ) {
+        let is_accepted = matches!(answer, TransferAnswer::Accepted(_));
+        self.withdrawals.record_answer((key.sender, key.message_id), is_accepted);
         match answer {
             TransferAnswer::Accepted(credit) => {
                 let (now, recipient) = (services.now().monotonic, key.recipient);

@@ -4,11 +4,10 @@
 //! in a mailbox, and fails it in an inbox unless a consumer has claimed it.
 
 use zoweave_client::types::{ApiError, ErrorCode, MessageKey, Outcome};
-use zoweave_protocol::FailureReason;
+use zoweave_protocol::{Failure, FailureReason};
 
 use super::Outbox;
 use super::expiration::MessageRecord;
-use super::tables::{OutboxKey, PendingMessage};
 use crate::messaging::services::Services;
 use crate::messaging::transport::Transmitter;
 
@@ -38,39 +37,18 @@ impl Outbox {
                     format!("message {id} belongs to task {task}; cancel the task instead");
                 return Err(ApiError::new(ErrorCode::InvalidState, message));
             }
+            self.withdraw_copies(services, key, &message);
             if services.is_active(agent) {
-                self.withdraw_copies(services, transmitter, key, &message);
                 self.canceled_messages.insert(key);
                 self.schedule_failure(services, key, &message, FailureReason::Canceled);
             } else {
-                self.fail_message(services, key, &message, FailureReason::Canceled);
+                let failure =
+                    Failure { reason: FailureReason::Canceled, may_have_been_processed: true };
+                self.fact_reports.log_failure(services, key, &message, failure);
+                self.finish_message(services, key, &message, Err(failure));
             }
             self.streams.schedule(&message.build_stream_key(agent));
         }
         Ok(self.describe_message(services, transmitter, message_key)?.outcome)
-    }
-
-    pub(super) fn withdraw_copies(
-        &mut self,
-        services: &mut Services,
-        transmitter: &mut Transmitter,
-        key @ (agent, id): OutboxKey,
-        message: &PendingMessage,
-    ) {
-        let (Some(stream), Some(peer), Some(attached), Some(_)) = (
-            self.streams.get_mut(&message.build_stream_key(agent)),
-            services.pins.get_peer(services.context, message.recipient),
-            services.identity.get_attached(agent),
-            message.recipient_sequence_number,
-        ) else {
-            return;
-        };
-        stream.resend_successor(services.store(), (agent, id), message);
-        let link = attached.link;
-        let lane =
-            transmitter.select_lane(link, message.build_envelope_key(key), message.size_bytes);
-        if transmitter.has_capacity((link, lane)) {
-            self.transmit_withdrawal(services, transmitter, key, message, peer, lane);
-        }
     }
 }

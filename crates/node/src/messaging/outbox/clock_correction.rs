@@ -15,6 +15,7 @@ use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::Outbox;
 use super::expiration::EXPIRY_GRACE_PERIOD;
+use super::logged_facts::may_have_lowered_expiry;
 use super::tables::{HUB_TIME, OutboxKey, PENDING, PendingMessage};
 use crate::Context;
 use crate::messaging::expiry::ExpiryTime;
@@ -95,7 +96,7 @@ impl Outbox {
             && may_hubs_refuse(services, message.expires_at);
         // A lost state may have sent the message with an expiry that has passed, so that its recipient
         // has deleted the deduplication record. That holds even if hubs accept `expires_at` by now.
-        if (is_refused || message.is_expiry_unverified)
+        if (is_refused || may_have_lowered_expiry(services, key, message))
             && services.get_fence(agent) != message.sender_fence
         {
             return Err(FailureReason::Restored);
@@ -104,6 +105,7 @@ impl Outbox {
             if message.is_expiry_unverified && !may_hubs_refuse(services, message.expires_at) {
                 message.is_expiry_unverified = false;
                 services.store_mut().put(&PENDING, &key, message);
+                self.fact_reports.log_verified_expiry(services, key, message);
             }
             return Ok(());
         }

@@ -17,9 +17,9 @@ use super::logged_facts::delete_logged_fact;
 use super::tables::{
     EXPIRY_CUTOFFS, ExpiryCutoff, FINISHED, FinishedMessage, OutboxKey, PENDING, PendingMessage,
 };
+use super::withdrawals::delete_withdrawal;
 use crate::messaging::expiry::ExpiryTime;
 use crate::messaging::services::Services;
-use crate::messaging::transport::Transmitter;
 
 /// How long after `expires_at` a receipt is still awaited. The promised bound is 2 s.
 pub(super) const EXPIRY_GRACE_PERIOD: Duration = Duration::from_millis(500);
@@ -82,16 +82,12 @@ impl Outbox {
         services.store_mut().put(&EXPIRY_CUTOFFS, &(), &self.cutoffs);
     }
 
-    pub(super) fn expire_messages(
-        &mut self,
-        services: &mut Services,
-        transmitter: &mut Transmitter,
-    ) {
+    pub(super) fn expire_messages(&mut self, services: &mut Services) {
         let time = services.steady_time();
         let mut keys = self.expiry.pop_due(services.context.io, Job("outbox expiry"), time);
         keys.extend(self.run_time_expiry.pop_due_by_run_time(services.context.io));
         for key in keys {
-            self.expire_message(services, transmitter, key);
+            self.expire_message(services, key);
         }
         if self.streams.is_empty() {
             self.expiry.clear_urgency();
@@ -117,18 +113,13 @@ impl Outbox {
         }
     }
 
-    fn expire_message(
-        &mut self,
-        services: &mut Services,
-        transmitter: &mut Transmitter,
-        key: OutboxKey,
-    ) {
+    fn expire_message(&mut self, services: &mut Services, key: OutboxKey) {
         let now = services.expiry_time();
         let finished = services.store().get(&FINISHED, &key).or_else(|| {
             let message = services.store().get(&PENDING, &key);
             let message = message.filter(|message| message.deadline().has_passed_at(now))?;
             if now.wall < message.expires_at && services.is_active(key.0) {
-                self.withdraw_copies(services, transmitter, key, &message);
+                self.withdraw_copies(services, key, &message);
             }
             self.finish_message(services, key, &message, Err(EXPIRED));
             services.store().get(&FINISHED, &key)
@@ -160,6 +151,7 @@ pub fn is_id_reused_after(store: &Store, key: OutboxKey, expires_at: Timestamp) 
 
 pub(super) fn delete_outcome(store: &mut Store, key: OutboxKey, finished: &FinishedMessage) {
     delete_logged_fact(store, key, finished.expires_at);
+    delete_withdrawal(store, key);
     store.delete(&FINISHED, &key);
     store.release_account(&build_outcome_account(), 0);
 }

@@ -9,7 +9,6 @@ use std::ops::Bound;
 use zoweave_protocol::{AgentId, Failure, FailureReason, MessageId, StateVersion};
 use zoweave_runtime::scheduling::{Cost, Job};
 
-use super::logged_facts::report_failure;
 use super::tables::{OutboxKey, PENDING, PendingMessage};
 use super::{Outbox, get_task_failure};
 use crate::identity::Agent;
@@ -115,7 +114,8 @@ impl Outbox {
         let may_have_been_processed = self.may_have_been_transmitted(agent, message);
         let failure = (self.find_earlier_failure(services, key, message))
             .unwrap_or(Failure { reason, may_have_been_processed });
-        let version = report_failure(services, key, message, failure);
+        self.fact_reports.log_failure(services, key, message, failure);
+        let version = services.identity.request_confirmation(services.context, agent);
         if may_have_been_processed {
             return self.finish_message(services, key, message, Err(failure));
         }
@@ -129,6 +129,8 @@ impl Outbox {
         if !services.is_attached(agent) {
             return;
         }
+        self.fact_reports.handle_attach(services, agent);
+        self.withdrawals.schedule_stored(services.store(), agent);
         for UnconfirmedFailure { id, position, reason, .. } in
             self.unconfirmed_failures.swap_remove(&agent).unwrap_or_default()
         {
@@ -140,6 +142,7 @@ impl Outbox {
     }
 
     pub fn handle_confirmation(&mut self, services: &mut Services, agent: AgentId) {
+        self.fact_reports.handle_confirmation(services, agent);
         let Some(mut failures) = self.unconfirmed_failures.swap_remove(&agent) else { return };
         let confirmed_version = services.identity.get_agent(agent).map(Agent::confirmed_version);
         while let Some(UnconfirmedFailure { id, position, reason, .. }) =

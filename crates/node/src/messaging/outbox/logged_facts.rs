@@ -4,6 +4,7 @@
 //! Each such fact is reported in the form of a claim, so a recovery imports it.
 
 use serde::Serialize;
+use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::session_log::LoggedClaim;
 use zoweave_protocol::{
     AgentId, Failure, FailureReason, MessageId, SendId, StateVersion, Timestamp,
@@ -12,7 +13,9 @@ use zoweave_runtime::store::RestoreMark;
 use zoweave_runtime::{Store, Table};
 
 use super::Outbox;
+use super::marker_quota::{MarkerKind, round_up_expiry, try_charge_marker};
 use super::tables::{OutboxKey, PendingMessage};
+use crate::identity::Agent;
 use crate::messaging::services::Services;
 use crate::table_ids;
 
@@ -23,6 +26,12 @@ pub type FactKey = (AgentId, Timestamp, MessageId);
 /// message's outcome.
 const LOGGED_FACTS: Table<FactKey, ([u8; 16], Option<FailureReason>)> =
     Table::new(table_ids::OUTBOX_LOGGED_FACTS);
+/// The failures and verified expiries in [`LOGGED_FACTS`] that no hub has confirmed.
+const UNCONFIRMED_FACTS: Table<FactKey, [u8; 16]> = Table::new(table_ids::OUTBOX_UNCONFIRMED_FACTS);
+/// The expiry of the agent's latest [`Fact::UnloggedTasks`].
+const UNLOGGED_TASKS: Table<AgentId, Timestamp> = Table::new(table_ids::OUTBOX_UNLOGGED_TASKS);
+/// How many rows of [`UNCONFIRMED_FACTS`] one report repeats.
+const MAX_REPEATED_FACT_COUNT: usize = 1024;
 /// The pending messages below this position come from a backup.
 const RESTORED_BELOW: Table<(), u64> = Table::new(table_ids::OUTBOX_RESTORED_BELOW);
 const RESTORE_MARK: RestoreMark = RestoreMark::new("outbox");
@@ -39,6 +48,19 @@ const LOGGED_REASONS: [FailureReason; 4] = [
 enum Fact {
     Failed(MessageId, Option<SendId>, Failure),
     OpenedTask(MessageId),
+    /// Stands for each `OpenedTask` beyond the quota that expires no later than this fact.
+    UnloggedTasks,
+    /// Hubs accepted the expiry of a message with `is_expiry_unverified`, so it was not lowered.
+    VerifiedExpiry(MessageId, Timestamp),
+}
+
+/// What each agent has reported since its latest attach.
+#[derive(Default)]
+pub(super) struct FactReports {
+    /// Keys of [`UNCONFIRMED_FACTS`], and the version whose confirmation covers all of them.
+    unconfirmed: HashMap<AgentId, (StateVersion, Vec<FactKey>)>,
+    /// The agents that have reported their row of [`UNLOGGED_TASKS`].
+    agents_with_unlogged_tasks: HashSet<AgentId>,
 }
 
 impl Outbox {
@@ -66,15 +88,7 @@ impl Outbox {
         let has_recovered = services.get_fence(agent) != message.sender_fence;
         let is_imported = |failure: &Failure| {
             let fact = Fact::Failed(id, message.send.map(|send| send.id), *failure);
-            has_recovered
-                && services
-                    .identity
-                    .get_imported_expiry(
-                        services.context,
-                        agent,
-                        compute_digest(services, agent, &fact),
-                    )
-                    .is_some()
+            has_recovered && get_imported_expiry(services, agent, &fact).is_some()
         };
         let mut failures = [true, false]
             .into_iter()
@@ -96,41 +110,138 @@ impl Outbox {
     }
 }
 
-/// Returns the version whose confirmation makes the failure of an attached agent's message final.
-pub(super) fn report_failure(
-    services: &mut Services,
-    key @ (agent, id): OutboxKey,
-    message: &PendingMessage,
-    failure: Failure,
-) -> StateVersion {
-    // A recovery fails these messages anyway, and hubs would keep such an expiry for too long.
-    if message.task.is_some() || message.is_expiry_unverified {
-        return services.identity.request_confirmation(services.context, agent);
+impl FactReports {
+    /// Reports `failure` now if the agent is attached, and after each attach until it is confirmed.
+    pub fn log_failure(
+        &mut self,
+        services: &mut Services,
+        key: OutboxKey,
+        message: &PendingMessage,
+        failure: Failure,
+    ) {
+        // A recovery fails these messages anyway, and hubs would keep such an expiry for too long.
+        if message.task.is_none() && !may_have_lowered_expiry(services, key, message) {
+            let fact = Fact::Failed(key.1, message.send.map(|send| send.id), failure);
+            self.log_fact(services, (key.0, message.expires_at, key.1), fact);
+        }
     }
-    report_fact(services, key, message, Fact::Failed(id, message.send.map(|send| send.id), failure))
+
+    pub fn log_verified_expiry(
+        &mut self,
+        services: &mut Services,
+        (agent, id): OutboxKey,
+        message: &PendingMessage,
+    ) {
+        let expires_at = message.expires_at;
+        if message.task.is_none()
+            && try_charge_marker(services, agent, MarkerKind::VerifiedExpiry, expires_at)
+        {
+            self.log_fact(services, (agent, expires_at, id), Fact::VerifiedExpiry(id, expires_at));
+        }
+    }
+
+    /// Must precede the request for the version that the transmission of `message` awaits.
+    pub fn log_opened_task(
+        &mut self,
+        services: &mut Services,
+        (agent, id): OutboxKey,
+        message: &PendingMessage,
+    ) {
+        let has_key = message.send.is_none_or(|send| send.digest.is_some());
+        if !has_key
+            || message.task.is_none_or(|part| part.is_update())
+            || message.is_expiry_unverified
+            || message.expires_at <= services.steady_time()
+        {
+            return;
+        }
+        if try_charge_marker(services, agent, MarkerKind::OpenedTask, message.expires_at) {
+            let key = (agent, message.expires_at, id);
+            let digest = store_fact(services, key, Fact::OpenedTask(id));
+            report_fact(services, key, digest);
+        } else {
+            self.extend_unlogged_tasks(services, agent, round_up_expiry(message.expires_at));
+        }
+    }
+
+    pub fn handle_attach(&mut self, services: &mut Services, agent: AgentId) {
+        self.agents_with_unlogged_tasks.swap_remove(&agent);
+        self.unconfirmed.swap_remove(&agent);
+        self.repeat_unconfirmed_facts(services, agent);
+    }
+
+    pub fn handle_confirmation(&mut self, services: &mut Services, agent: AgentId) {
+        let confirmed_version = services.identity.get_agent(agent).map(Agent::confirmed_version);
+        if self
+            .unconfirmed
+            .get(&agent)
+            .is_some_and(|(version, _)| Some(*version) <= confirmed_version)
+            && let Some((_, keys)) = self.unconfirmed.swap_remove(&agent)
+        {
+            keys.iter().for_each(|key| services.store_mut().delete(&UNCONFIRMED_FACTS, key));
+            self.repeat_unconfirmed_facts(services, agent);
+        }
+    }
+
+    fn extend_unlogged_tasks(
+        &mut self,
+        services: &mut Services,
+        agent: AgentId,
+        expires_at: Timestamp,
+    ) {
+        let stored_expiry = services.store().get(&UNLOGGED_TASKS, &agent).unwrap_or_default();
+        if self.agents_with_unlogged_tasks.insert(agent) || stored_expiry < expires_at {
+            let key = (agent, expires_at.max(stored_expiry), MessageId::MIN);
+            delete_logged_fact(services.store_mut(), (agent, MessageId::MIN), stored_expiry);
+            services.store_mut().put(&UNLOGGED_TASKS, &agent, &key.1);
+            let digest = store_fact(services, key, Fact::UnloggedTasks);
+            report_fact(services, key, digest);
+        }
+    }
+
+    fn log_fact(&mut self, services: &mut Services, key: FactKey, fact: Fact) {
+        let digest = store_fact(services, key, fact);
+        services.store_mut().put(&UNCONFIRMED_FACTS, &key, &digest);
+        self.report_unconfirmed_fact(services, key, digest);
+    }
+
+    fn repeat_unconfirmed_facts(&mut self, services: &mut Services, agent: AgentId) {
+        let range =
+            (agent, Timestamp(0), MessageId::MIN)..=(agent, Timestamp(u64::MAX), MessageId::MAX);
+        for (key, digest) in
+            services.store().scan(&UNCONFIRMED_FACTS, range, MAX_REPEATED_FACT_COUNT)
+        {
+            self.report_unconfirmed_fact(services, key, digest);
+        }
+    }
+
+    fn report_unconfirmed_fact(&mut self, services: &mut Services, key: FactKey, digest: [u8; 16]) {
+        if services.is_attached(key.0) {
+            let (version, keys) = self.unconfirmed.entry(key.0).or_default();
+            *version = report_fact(services, key, digest);
+            keys.push(key);
+        }
+    }
 }
 
-/// Must precede the request for the version that the transmission of `message` awaits.
-pub(super) fn report_opened_task(
-    services: &mut Services,
-    key: OutboxKey,
+/// Whether a state that a restore erased may have lowered the expiry of `message`.
+pub(super) fn may_have_lowered_expiry(
+    services: &Services,
+    (agent, id): OutboxKey,
     message: &PendingMessage,
-) {
-    let has_key = message.send.is_none_or(|send| send.digest.is_some());
-    if has_key
-        && message.task.is_some_and(|part| !part.is_update())
-        && !message.is_expiry_unverified
-        && message.expires_at > services.steady_time()
-    {
-        report_fact(services, key, message, Fact::OpenedTask(key.1));
-    }
+) -> bool {
+    message.is_expiry_unverified
+        && get_imported_expiry(services, agent, &Fact::VerifiedExpiry(id, message.expires_at))
+            .is_none()
 }
 
 /// Whether a state that a restore erased may have transmitted a task request with this key.
 pub fn may_have_opened_task(services: &Services, (agent, id): OutboxKey) -> bool {
     let digest = compute_digest(services, agent, &Fact::OpenedTask(id));
     let build_claim = || LoggedClaim { expires_at: services.steady_time(), digest };
+    let earliest_expiry = services.steady_time() - services.context.config.settings.max_clock_skew;
     services.identity.awaits_import(agent)
+        || get_imported_expiry(services, agent, &Fact::UnloggedTasks) >= Some(earliest_expiry)
         || services.identity.may_have_lost_claim(services.context, agent, 0, None, build_claim)
 }
 
@@ -156,22 +267,32 @@ pub fn read_logged_facts(
 pub(super) fn delete_logged_fact(store: &mut Store, (agent, id): OutboxKey, expires_at: Timestamp) {
     if store.contains(&LOGGED_FACTS, &(agent, expires_at, id)) {
         store.delete(&LOGGED_FACTS, &(agent, expires_at, id));
+        store.delete(&UNCONFIRMED_FACTS, &(agent, expires_at, id));
     }
+}
+
+/// Returns the digest of `fact`.
+fn store_fact(services: &mut Services, key: FactKey, fact: Fact) -> [u8; 16] {
+    let digest = compute_digest(services, key.0, &fact);
+    let reason = match fact {
+        Fact::Failed(_, _, failure) => Some(failure.reason),
+        _ => None,
+    };
+    services.store_mut().put(&LOGGED_FACTS, &key, &(digest, reason));
+    digest
 }
 
 fn report_fact(
     services: &mut Services,
-    (agent, id): OutboxKey,
-    &PendingMessage { expires_at, .. }: &PendingMessage,
-    fact: Fact,
+    (agent, expires_at, _): FactKey,
+    digest: [u8; 16],
 ) -> StateVersion {
-    let digest = compute_digest(services, agent, &fact);
-    let reason = match fact {
-        Fact::Failed(_, _, failure) => Some(failure.reason),
-        Fact::OpenedTask(_) => None,
-    };
-    services.store_mut().put(&LOGGED_FACTS, &(agent, expires_at, id), &(digest, reason));
     services.identity.report_claim(services.context, agent, LoggedClaim { expires_at, digest })
+}
+
+fn get_imported_expiry(services: &Services, agent: AgentId, fact: &Fact) -> Option<Timestamp> {
+    let digest = compute_digest(services, agent, fact);
+    services.identity.get_imported_expiry(services.context, agent, digest)
 }
 
 fn compute_digest(services: &Services, agent: AgentId, fact: &Fact) -> [u8; 16] {

@@ -13,6 +13,7 @@ mod expiration;
 mod failures;
 mod inspection;
 mod logged_facts;
+pub(super) mod marker_quota;
 pub(crate) mod migrations;
 mod outcomes;
 mod resealing;
@@ -21,6 +22,7 @@ mod stream;
 mod submit;
 mod tables;
 mod transmit;
+mod withdrawals;
 
 use std::collections::VecDeque;
 
@@ -37,6 +39,7 @@ use self::congestion::CongestionControl;
 use self::expiration::EXPIRED;
 pub(super) use self::expiration::is_id_reused_after;
 use self::failures::{FailureScan, UnconfirmedFailure};
+use self::logged_facts::FactReports;
 pub(super) use self::logged_facts::{FactKey, may_have_opened_task, read_logged_facts};
 use self::outcomes::OutcomeWaiter;
 use self::resealing::Resealing;
@@ -47,6 +50,7 @@ use self::tables::{
     BODIES, EXPIRY, EXPIRY_CUTOFFS, ExpiryCutoff, FINISHED, PENDING, PendingMessage,
     QUEUE_TAG_SECRET, RUN_TIME_EXPIRY,
 };
+use self::withdrawals::Withdrawals;
 use super::expiry::ExpiryIndex;
 use super::paged_scan::PagedScan;
 use super::services::Services;
@@ -75,6 +79,8 @@ pub(super) struct Outbox {
     refusing_streams: HashMap<StreamKey, String>,
     failure_scans: VecDeque<FailureScan>,
     unconfirmed_failures: HashMap<AgentId, VecDeque<UnconfirmedFailure>>,
+    fact_reports: FactReports,
+    withdrawals: Withdrawals,
     cancel_requests: Vec<(RequestId, MessageKey)>,
     /// The messages whose failure awaits a confirmation, and which must not be transmitted.
     canceled_messages: HashSet<OutboxKey>,
@@ -136,6 +142,8 @@ impl Outbox {
             refusing_streams: HashMap::default(),
             failure_scans: VecDeque::new(),
             unconfirmed_failures: HashMap::default(),
+            fact_reports: FactReports::default(),
+            withdrawals: Withdrawals::default(),
             cancel_requests: Vec::new(),
             canceled_messages: HashSet::default(),
             stream_timers: Timers::new(),
@@ -184,9 +192,10 @@ impl Outbox {
         self.refusing_streams.clear();
         self.handle_clock_step(services);
         self.continue_failure_scans(services);
-        self.expire_messages(services, transmitter);
+        self.expire_messages(services);
         self.answer_due_waiters(services);
         self.cancel_requested_messages(services, transmitter);
+        self.flush_withdrawals(services, transmitter);
         self.start_due_resends(services);
         self.transmit_scheduled(services, transmitter);
         self.track_resealing(services, transmitter);

@@ -7,15 +7,15 @@ use zoweave_protocol::content::{MessageBody, TaskPart};
 use zoweave_protocol::send_identity::{ContentDigest, SendIdentity};
 use zoweave_protocol::wire::Lane;
 use zoweave_protocol::{
-    AgentId, Failure, FailureReason, HubId, MessageId, Name, SendId, Timestamp,
+    AgentId, Digest, Failure, FailureReason, HubId, MessageId, Name, SendId, Timestamp, codec,
 };
 
 use super::Outbox;
 use super::accounts::{OUTBOX_QUOTA, build_outcome_account};
 use super::clock_correction::may_hubs_refuse;
-use super::expiration::{MessageRecord, delete_outcome};
+use super::expiration::{MIN_OUTCOME_RETENTION, MessageRecord, delete_outcome};
 use super::stream::StreamKey;
-use super::tables::{BODIES, FINISHED, PendingMessage};
+use super::tables::{BODIES, FINISHED, FinishedMessage, PendingMessage};
 use crate::messaging::inbox::find_answered_expiry;
 use crate::messaging::services::Services;
 use crate::messaging::usage::Usage;
@@ -151,9 +151,9 @@ impl Outbox {
         }
         let Submission { agent, id, ref agent_name, .. } = *submission;
         let key = (agent, id);
-        let Some(mut record) = self.resolve_message(services, key) else { return Ok(None) };
+        let Some(record) = self.resolve_message(services, key) else { return Ok(None) };
         let has_same_content = submission.has_same_content(&record);
-        if let MessageRecord::Finished(finished) = &mut record
+        if let MessageRecord::Finished(finished) = &record
             && finished.is_key_released(services.context.io.clock.local_time())
         {
             let is_unprocessed =
@@ -173,9 +173,7 @@ impl Outbox {
                 return Err(ApiError::new(ErrorCode::IdempotencyConflict, message));
             }
             if finished.result.is_ok() {
-                let reason = FailureReason::OutcomeUnknown;
-                finished.result = Err(Failure { reason, may_have_been_processed: true });
-                services.store_mut().put(&FINISHED, &key, finished);
+                return Ok(Some(self.fail_ambiguous_retry(services, submission, finished)));
             }
         }
         if !has_same_content {
@@ -190,6 +188,30 @@ impl Outbox {
                 Outcome::from_result(agent_name.clone(), id, message.result)
             }
         }))
+    }
+
+    /// Stores the call's failure under an id of its own, because the outcome of `earlier` is final.
+    fn fail_ambiguous_retry(
+        &mut self,
+        services: &mut Services,
+        submission: &Submission,
+        earlier: &FinishedMessage,
+    ) -> Outcome {
+        let Digest(digest) =
+            Digest::hash_bytes(&codec::encode(&(submission.id, earlier.expires_at)));
+        let id = MessageId(*digest.first_chunk().expect("a digest has 32 bytes"));
+        let key = (submission.agent, id);
+        let result =
+            Err(Failure { reason: FailureReason::OutcomeUnknown, may_have_been_processed: true });
+        let retained_until =
+            earlier.retained_until.max(services.expiry_time().run_time + MIN_OUTCOME_RETENTION);
+        let store = services.store_mut();
+        if !store.contains(&FINISHED, &key) {
+            store.charge_account(&build_outcome_account(), 0);
+            self.run_time_expiry.insert(store, retained_until, key);
+        }
+        store.put(&FINISHED, &key, &FinishedMessage { result, retained_until, ..*earlier });
+        Outcome::from_result(submission.agent_name.clone(), id, result)
     }
 
     /// Stores a message for which [`Outbox::find_earlier_outcome`] found nothing.

@@ -6,6 +6,7 @@
 use zoweave_protocol::content::{MessageContent, RECEIPT_EXPIRY_EXTENSION, TaskPart};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::receipt_token::{ReceiptToken, TokenOffer};
+use zoweave_protocol::send_identity::SendIdentity;
 use zoweave_protocol::settings::MAX_MESSAGE_TTL;
 use zoweave_protocol::wire::Lane;
 use zoweave_protocol::wire::relay::{ProbePurpose, QueueTag};
@@ -13,13 +14,13 @@ use zoweave_protocol::{AgentId, Digest, FailureReason, codec};
 use zoweave_runtime::machine::Workers;
 use zoweave_runtime::scheduling::{Cost, Job};
 
-use super::logged_facts::report_opened_task;
 use super::stream::{Stream, StreamKey};
 use super::tables::{
     BODIES, OutboxKey, PENDING, PendingMessage, QUEUE_TAG_SECRET, RECOVERIES, UNDETECTED_LOSSES,
 };
 use super::{Outbox, get_task_failure};
 use crate::identity::Agent;
+use crate::messaging::inbox::derive_legacy_send_id;
 use crate::messaging::services::Services;
 use crate::messaging::transport::{Plaintext, SentProbe, Transmission, Transmitter, Window};
 use crate::pins::{Peer, Resolution, ResolveError};
@@ -301,17 +302,13 @@ impl Outbox {
         services: &mut Services,
         transmitter: &mut Transmitter,
         key @ (agent, _): OutboxKey,
-        message: &PendingMessage,
+        (message, mut content): (&PendingMessage, MessageContent),
         peer: Peer,
         lane: Lane,
     ) {
         let queue_tag = self.compute_queue_tag(services, message);
-        let stream = self.streams.get(&message.build_stream_key(agent));
-        let Some((stream, attached)) = stream.zip(services.identity.get_attached(agent)) else {
-            return;
-        };
-        let content =
-            MessageContent { is_withdrawn: true, ..build_content(services, stream, key, message) };
+        let Some(attached) = services.identity.get_attached(agent) else { return };
+        content.sender_fence = attached.fence;
         let transmission = Transmission {
             link: attached.link,
             lane,
@@ -375,11 +372,15 @@ impl Outbox {
             .recipient_sequence_number
             .filter(|_| !mutation::is_removed(Rule::RecipientSequenceNumberIsFixed))
             .unwrap_or(peer_number);
-        report_opened_task(services, key, &message);
+        self.fact_reports.log_opened_task(services, key, &message);
         let envelope_key = message.build_envelope_key(key);
         let content = MessageContent {
             recipient_sequence_number,
             token_offer,
+            send: message.send.or_else(|| {
+                derive_retry_identity(&message, sender_fence)
+                    .filter(|_| earlier_copies == EarlierCopies::OfLostSend)
+            }),
             ..build_content(services, stream, key, &message)
         };
         let transmission = Transmission {
@@ -426,7 +427,7 @@ fn resolve_recipient(services: &mut Services, recipient: AgentId, stream: &Strea
 }
 
 /// Returns the content of a copy, without its token and its body.
-fn build_content(
+pub(super) fn build_content(
     services: &Services,
     stream: &Stream,
     (agent, id): OutboxKey,
@@ -444,6 +445,21 @@ fn build_content(
         task: message.task,
         ..MessageContent::default()
     }
+}
+
+/// Returns the identity of a retry that version 0.2 accepted, which may repeat a lost send.
+fn derive_retry_identity(message: &PendingMessage, sender_fence: u32) -> Option<SendIdentity> {
+    let accepted_at = message.created_at?;
+    let lifetime = message.expires_at.duration_since(accepted_at);
+    Some(SendIdentity {
+        id: derive_legacy_send_id(message.expires_at),
+        digest: None,
+        accepted_at,
+        accepted_at_run_time: message.run_time_expiry - lifetime,
+        lifetime_ms: lifetime.as_millis() as u64,
+        sender_fence,
+        may_repeat_lost_send: true,
+    })
 }
 
 fn fix_task_sequence_numbers(

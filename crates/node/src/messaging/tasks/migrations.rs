@@ -1,10 +1,10 @@
 //! Converts the task rows of store format 1.
 
 use serde::Deserialize;
-use zoweave_client::types::TaskRole;
-use zoweave_protocol::{AgentId, FailureReason, HubId, Name, TaskState, Timestamp};
-use zoweave_runtime::Table;
+use zoweave_client::types::{TaskContext, TaskRole};
+use zoweave_protocol::{AgentId, FailureReason, HubId, MessageId, Name, TaskState, Timestamp};
 use zoweave_runtime::store::Migration;
+use zoweave_runtime::{Store, Table};
 
 use super::{TASKS, Task, TaskKey};
 use crate::table_ids;
@@ -18,6 +18,24 @@ pub const CONVERT_TASKS: Migration = Migration {
         batch.rewrite_rows(&OLD_TASKS, |store, key, old| store.put(&TASKS, &key, &old.into()))
     },
 };
+
+/// Makes the message `id` from `sender` the result of `agent`'s task, if it has ended that task.
+pub fn link_task_result(
+    store: &mut Store,
+    agent: AgentId,
+    sender: AgentId,
+    id: MessageId,
+    context: TaskContext,
+) {
+    if let Some(task) = store.get(&TASKS, &(agent, context.id))
+        && (task.role, task.peer, task.deadline) == (TaskRole::Requester, sender, context.deadline)
+        && task.state.is_terminal()
+        && context.state == Some(task.state)
+        && task.last_message.is_none()
+    {
+        store.put(&TASKS, &(agent, context.id), &Task { last_message: Some(id), ..task });
+    }
+}
 
 #[derive(Deserialize)]
 struct OldTask {
@@ -48,6 +66,39 @@ impl From<OldTask> for Task {
             queue: None,
             last_message: None,
             run_time_deadline: None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zoweave_protocol::TaskId;
+
+    use super::*;
+
+    #[test]
+    fn only_the_update_that_ended_a_task_becomes_its_result() {
+        let (store, key) = (&mut Store::in_memory(), (AgentId::MIN, TaskId::MAX));
+        let (role, peer, deadline) = (TaskRole::Requester, AgentId::MAX, Timestamp(9));
+        let task = OldTask {
+            agent_name: "alice".parse().unwrap(),
+            role,
+            peer,
+            peer_hub: None,
+            peer_queue: None,
+            peer_sequence_number: None,
+            state: TaskState::Completed,
+            reason: None,
+            deadline,
+        };
+        store.put(&TASKS, &key, &task.into());
+        for (state, expected) in
+            [(TaskState::Working, None), (TaskState::Completed, Some(MessageId::MAX))]
+        {
+            let context =
+                TaskContext { id: key.1, role, state: Some(state), reason: None, deadline };
+            link_task_result(store, key.0, peer, MessageId::MAX, context);
+            assert_eq!(store.get(&TASKS, &key).unwrap().last_message, expected);
         }
     }
 }

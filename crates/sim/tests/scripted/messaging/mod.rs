@@ -13,6 +13,7 @@ mod inbox_limits;
 mod inspection;
 mod leases;
 mod limited_disks;
+mod markers;
 mod missing_predecessors;
 mod offline_senders;
 mod order;
