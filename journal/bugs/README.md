@@ -16,6 +16,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [7.14](7.14-dishonest-hub-or-flood.md) One dishonest hub or one flood can hide facts and block work
 - [7.15](7.15-node-disk-grows.md) A node's disk grows without bound
 - [13.9](13.9-rotation-discards-receipts.md) A rotation and a clean stop discard receipts
+- [15.5](15.5-offline-secret-after-group-restore.md) An agent created with an offline secret during a failover does not attach
 
 ## Partly fixed
 
@@ -193,3 +194,8 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [14.6](14.6-release-after-restore.md) A release after a restore makes a dead letter
 - [14.7](14.7-retry-rewrites-outcome.md) A retry rewrites `delivered` as `outcome_unknown`
 - [14.9](14.9-upgrade-hides-claimed-result.md) The upgrade from 0.1 hides a claimed result
+- [15.1](15.1-pending-change-among-lost-rotations.md) A pending change is signed among the lost rotations
+- [15.2](15.2-forgotten-agent-runs-handler-twice.md) A handler runs twice for an agent that its restored group forgot
+- [15.3](15.3-single-restore-stops-five-hubs.md) With one of five hubs down, one restore stops the other groups
+- [15.4](15.4-init-with-existing-key.md) Hubs that are recreated with `hub init` revive a revoked key
+- [15.6](15.6-acting-primary-without-own-group.md) An acting primary whose own group has no majority is not replaced
