@@ -19,7 +19,7 @@ A link to any hub permitted a creation at the default hub. The rotation was answ
 
 A creation waits until the default hub has admitted the process, and otherwise fails as `unavailable` without using the name.
 `agent move --all` changes the default. Replacing the file still does not, since that also renews a second hub's invitation
-(7.1), so the finder's script, which expects it to, still fails. An agent without pending messages has finished resealing at its
+(7.1), so a check that expects it to still fails. An agent without pending messages has finished resealing at its
 rotation.
 
 ## Tests
