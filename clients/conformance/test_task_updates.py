@@ -181,7 +181,7 @@ def test_redelivered_task_skips_the_answer_to_an_earlier_attempt(
     task.send_update("no")
     task.wait_for_question("second")
     bob.kill()
-    task.send_update("yes")
+    skipped_id = task.send_update("yes")
     start_driver("bob", bob_node.environment).start_server(redeliver=True)
 
     def answer_question() -> bool:
@@ -192,6 +192,20 @@ def test_redelivered_task_skips_the_answer_to_an_earlier_attempt(
 
     wait_until(answer_question)
     assert task.wait_for_result() == "no,yes"
+    wait_until(lambda: task.get_outcome(skipped_id)["state"] != "pending")
+    assert task.get_outcome(skipped_id).get("failure", {}).get("reason") == "task_ended"
+
+
+def test_only_the_first_input_after_a_question_is_its_answer(alice: Driver, bob_node: Node) -> None:
+    alice.start_task(bob_node.create_agent("bob"), "job")
+    question_id = accept_task(bob_node).send_update("twice", "input_required")
+
+    def poll_inputs() -> Any:
+        poll = {"consumer": "test", "max_in_flight": 3, "lease_ms": 600_000}
+        return bob_node.call_api("POST", "/v1/inbox", poll)["messages"][1:]
+
+    wait_until(lambda: len(poll_inputs()) == 2)
+    assert [message.get("reply_to") for message in poll_inputs()] == [question_id, None]
 
 
 def test_closing_worker_releases_a_task_with_its_input(

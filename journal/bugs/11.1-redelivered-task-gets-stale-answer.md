@@ -26,4 +26,4 @@ In `clients/conformance/test_task_updates.py`: `test_redelivered_task_skips_the_
 
 ## Cost
 
-A skipped answer is reported as `delivered`, because a rejection would fail the task.
+A skipped answer fails only when the handler ends (16.1), because a rejection would fail the task.

@@ -81,6 +81,8 @@ async def run_command(
                     if command["awaits_resume"]:
                         await resumed.wait()
                     await task.send_update("input", headers={"step": "answer"})
+                    if update.payload == "twice":
+                        await task.send_update("addendum")
             return updates
         case "submit":
             await asyncio.gather(

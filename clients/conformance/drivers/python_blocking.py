@@ -79,6 +79,8 @@ def run_command(client: zoweave.Client, agent: zoweave.Agent, command: dict[str,
                     if command["awaits_resume"]:
                         resumed.wait()
                     task.send_update("input", headers={"step": "answer"})
+                    if update.payload == "twice":
+                        task.send_update("addendum")
             return updates
         case "submit":
             for call in command["calls"]:

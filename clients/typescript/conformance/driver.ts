@@ -114,6 +114,7 @@ async function runCommand(command: Command): Promise<unknown> {
         else if (update.task?.state === "input_required") {
           if (command.awaits_resume) await resumed;
           await task.sendUpdate("input", undefined, { headers: { step: "answer" } });
+          if (update.payload === "twice") await task.sendUpdate("addendum");
         }
       }
       return updates;

@@ -69,17 +69,27 @@ export class Task {
 
   /**
    * Sends the peer a message, sets the task's state if given, and waits until it is durable.
-   * `replyTo` is the id of the question that it answers: by default, the last one that was read.
+   * `replyTo` is the id of the question that it answers: by default, the last one that was read,
+   * unless this handle has answered it.
    */
   async sendUpdate(
     payload: unknown,
     state?: TaskState,
     options: Pick<SendOptions, "headers" | "replyTo"> = {},
   ): Promise<void> {
-    await this.submitUpdate(
-      { state, payload: encodePayload(payload), reply_to: options.replyTo ?? this.#questionId },
-      options,
-    );
+    const request = {
+      state,
+      payload: encodePayload(payload),
+      reply_to: options.replyTo ?? this.#questionId,
+    };
+    const isAnswer = request.reply_to === this.#questionId;
+    if (isAnswer) this.#questionId = undefined;
+    try {
+      await this.submitUpdate(request, options);
+    } catch (error) {
+      if (isAnswer) this.#questionId ??= request.reply_to;
+      throw error;
+    }
   }
 
   cancel(): Promise<void> {
@@ -176,9 +186,11 @@ export class Task {
       this.#retainedIds.add(message.id);
       return message;
     }
-    router.acknowledgeMessage(this.id, message);
     const isForeign = hasAsked && replyTo && !this.#askedIds.has(replyTo);
-    return request?.redelivered && isForeign ? undefined : message;
+    // A skipped answer stays claimed, and is released with the unread input.
+    if (request?.redelivered && isForeign) return undefined;
+    router.acknowledgeMessage(this.id, message);
+    return message;
   }
 
   /** Returns the question or the result that the node keeps, unless updates precede it. */

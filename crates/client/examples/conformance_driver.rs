@@ -186,6 +186,9 @@ async fn run_command(agent: &Agent, command: Command) -> Result<Value> {
                         ..Default::default()
                     })
                     .await?;
+                    if update.payload.as_text() == Some("twice") {
+                        task.send_update(None, "addendum".into()).await?;
+                    }
                 }
             }
             return Ok(updates.into());

@@ -59,6 +59,7 @@ struct Reader {
 
 #[derive(Default)]
 struct Questions {
+    /// The last question that was read, until it is answered.
     last_read_id: Option<MessageId>,
     asked_ids: HashSet<MessageId>,
     /// The input that was read before the first question, and is not yet acknowledged.
@@ -104,14 +105,16 @@ impl Task {
     }
 
     /// As [`Task::send_update`], with headers or an idempotency key. By default, `reply_to` is the
-    /// last question that this handle has read.
+    /// last question that this handle has read, unless it has answered that question.
     pub fn submit_update(
         &self,
         mut request: UpdateTaskRequest,
     ) -> impl Future<Output = Result<()>> + use<> {
         let state = request.state;
         self.0.is_finishing.fetch_or(state.is_some_and(TaskState::is_terminal), Ordering::SeqCst);
-        request.reply_to = request.reply_to.or(lock_mutex(&self.0.questions).last_read_id);
+        let answered_id = (lock_mutex(&self.0.questions).last_read_id)
+            .take_if(|id| request.reply_to.is_none_or(|reply_to| reply_to == *id));
+        request.reply_to = request.reply_to.or(answered_id);
         let retry_timeout = match self.0.origin {
             Origin::Worker { deadline, attempt, .. } => {
                 request.attempt = Some(attempt);
@@ -124,7 +127,10 @@ impl Task {
             (self.clone(), Submission::TaskUpdate { task: self.0.id, request });
         let submission = self.0.agent.submit_task_change(submission, retry_timeout);
         spawn_call(async move {
-            let change = submission.await?;
+            let change = submission.await.inspect_err(|_| {
+                let mut questions = lock_mutex(&task.0.questions);
+                questions.last_read_id = questions.last_read_id.or(answered_id);
+            })?;
             if question.is_some() {
                 lock_mutex(&task.0.questions).asked_ids.insert(change.message.id);
             }
@@ -279,10 +285,14 @@ impl Task {
             retained_ids.insert(message.id);
             return true;
         }
-        self.0.router.acknowledge_message(self.0.id, message.id);
-        !matches!(self.0.origin, Origin::Worker { is_redelivered: true, .. })
+        let is_accepted = !matches!(self.0.origin, Origin::Worker { is_redelivered: true, .. })
             || asked_ids.is_empty()
-            || message.reply_to.is_none_or(|id| asked_ids.contains(&id))
+            || message.reply_to.is_none_or(|id| asked_ids.contains(&id));
+        // A skipped answer stays claimed, and is released with the unread input.
+        if is_accepted {
+            self.0.router.acknowledge_message(self.0.id, message.id);
+        }
+        is_accepted
     }
 
     /// Returns the question or the result that the node keeps, unless updates precede it.

@@ -46,12 +46,20 @@ class AsyncTask:
     ) -> None:
         """Sends the peer a message, sets the state if given, and waits until it is durable.
 
-        reply_to is the id of the question that it answers: by default, the last one that was read.
+        reply_to is the id of the question that it answers: by default, the last one that was read,
+        unless this handle has answered it.
         """
         request: JsonObject = {"state": state, "payload": encode_payload(payload)}
-        if question_id := reply_to or self._question_id:
+        answered_id = None
+        if reply_to in (None, self._question_id):
+            answered_id, self._question_id = self._question_id, None
+        if question_id := reply_to or answered_id:
             request["reply_to"] = question_id
-        await self._submit_update(request, headers or {})
+        try:
+            await self._submit_update(request, headers or {})
+        except BaseException:
+            self._question_id = self._question_id or answered_id
+            raise
 
     async def cancel(self) -> None:
         await self.send_update(state="canceled")
@@ -207,11 +215,14 @@ class WorkerTask(AsyncTask):
         if route.router.consumer.redelivers and not (self._asked_ids or message.reply_to):
             self._retained_ids.add(message.id)
             return message
-        route.router.acknowledge_message(self.id, message)
         is_foreign = (
             self._asked_ids and message.reply_to and message.reply_to not in self._asked_ids
         )
-        return None if self._is_redelivered and is_foreign else message
+        if self._is_redelivered and is_foreign:
+            # It stays claimed, and is released with the unread input.
+            return None
+        route.router.acknowledge_message(self.id, message)
+        return message
 
     def _settle_unread_messages(self) -> None:
         """The node fails the released input of an ended task as task_ended."""
