@@ -11,7 +11,7 @@ from federation import Node, wait_until
 
 NUMBERS = (
     "[1234567890123456789, -9007199254740993, 9007199254740993.0, 0.12345678901234567890123,"
-    ' 1.79769313486231581e308, 0.30000000000000004, 1e21, 1e-400, -0.0, "\\":12345678901234567890"]'
+    ' 1.79769313486231580e308, 0.30000000000000004, 1e21, 1e-400, -0.0, "\\":12345678901234567890"]'
 )
 
 
@@ -24,6 +24,13 @@ def test_handler_gets_each_number_unchanged(bob: Driver, alice_node: Node) -> No
     poll = json.dumps({"consumer": "test", "queue": "echo", "wait_ms": 60_000})
     response = json.loads(alice_node.fetch_text("POST", "/v1/inbox", poll), parse_float=Decimal)
     assert response["messages"][0]["payload"]["json"] == json.loads(NUMBERS, parse_float=Decimal)
+
+
+def test_number_that_rounds_to_infinity_is_refused(alice_node: Node) -> None:
+    alice_node.create_agent("alice")
+    request = '{"to": "alice", "payload": {"json": 1.79769313486231581e308}}'
+    with pytest.raises(AssertionError, match="number out of range"):
+        alice_node.fetch_text("POST", "/v1/agents/alice/messages", request)
 
 
 @pytest.mark.parametrize("start_driver", ["python_async", "typescript", "rust"], indirect=True)

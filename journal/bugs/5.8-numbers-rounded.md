@@ -30,6 +30,12 @@ In `clients/conformance/test_limits.py`: `test_handler_gets_each_number_unchange
 Python calls a function for each fraction. TypeScript scans each response once more, and twice if it has a long number.
 In Python, an exponent of over 18 digits gives `Decimal('NaN')`.
 
+## Replaced tests
+
+The test sent `1.79769313486231581e308`, which rounds to infinity. The node accepts only finite numbers, and let this one pass only
+through the rounding error of 6.10. The test now sends `1.79769313486231580e308`, which also exceeds the largest double, and
+`test_number_that_rounds_to_infinity_is_refused` has the former number.
+
 ## Upgrade step
 
 A handler that wants the rounded value converts it: `float(value)`, `Number(value)` or `Number(value.text)`.
