@@ -135,6 +135,46 @@ def test_streams_of_a_stopped_connector_free_their_slots(
     assert deployment.get_task() == build_task("WORKING")
 
 
+def test_stream_outlasts_a_node_outage_while_a_call_waits_for_its_slot(
+    deployment: Deployment, alice_node: Node, bob_node: Node
+) -> None:
+    def has_waiting_call() -> bool:
+        queues = bob_node.call_api("GET", "/v1/inbox/queues")["items"]
+        return any(queue.get("queue") == "a2a" and queue["waiting_count"] for queue in queues)
+
+    stop_process(deployment.exposer)
+    deployment.start_exposer("--concurrency=1")
+    deployment.start_connector()
+    events = deployment.open_stream("SendStreamingMessage", build_message("WORKING"))
+    call = deployment.pool.submit(deployment.get_task)
+    wait_until(has_waiting_call)
+    alice_node.kill()
+    # It exceeds the exposer's PROBE_INTERVAL plus PROBE_TIMEOUT.
+    time.sleep(22)
+    alice_node.start()
+    result = {"task": build_task("COMPLETED")}
+    deployment.agent.events.put(result)
+    deployment.agent.events.put(None)
+    assert [event.get("result") for event in events] == [result]
+    assert call.result()["id"] == "task"
+
+
+def test_stream_of_another_release_ends_with_an_error(
+    deployment: Deployment, bob_node: Node
+) -> None:
+    stop_process(deployment.exposer)
+    deployment.start_connector()
+    body = build_call("SendStreamingMessage", build_message("WORKING"))
+    call = deployment.pool.submit(deployment.client.post, "/", json=body)
+    poll = {"consumer": "test", "queue": "a2a", "wait_ms": 60_000, "lease_ms": 600_000}
+    [request] = bob_node.call_api("POST", "/v1/inbox", poll)["messages"]
+    path = f"/v1/agents/bob/tasks/{request['task']['id']}/updates"
+    for frame in ['{"stream_start": []}', '{"event": {"data": "{}"}}']:
+        bob_node.call_api("POST", path, {"payload": {"text": frame}})
+    [event] = [line[5:] for line in call.result().iter_lines() if line.startswith("data:")]
+    assert "same release" in json.loads(event)["error"]["message"]
+
+
 def test_exposer_stops_while_tasks_with_several_messages_end(deployment: Deployment) -> None:
     def run_tasks() -> None:
         while not is_stopped:

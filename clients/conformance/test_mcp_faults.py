@@ -1,6 +1,7 @@
 """The MCP gateway with a plain client, which controls the order of results and cancellations."""
 
 import json
+import signal
 import subprocess
 import time
 from collections.abc import Iterator
@@ -129,6 +130,36 @@ def test_late_reply_waits_for_the_next_run(alice_node: Node, peer: Peer) -> None
         time.sleep(0.5)
     with run_server(alice_node) as server:
         assert server.read_texts() == ["late reply"]
+
+
+def test_read_does_not_take_the_reply_of_a_paused_server(alice_node: Node, peer: Peer) -> None:
+    with run_server(alice_node) as first, run_server(alice_node) as second:
+        call_id = first.start_call("send_request", to=peer.address, text="", wait_seconds=50)
+        request = peer.receive_message()
+        first.process.send_signal(signal.SIGSTOP)
+        try:
+            # The paused server's open poll ends meanwhile.
+            time.sleep(3.5)
+            peer.send_text("reply", request)
+            wait_for_arrivals(alice_node, 1)
+            assert second.read_texts(wait_seconds=2) == []
+        finally:
+            first.process.send_signal(signal.SIGCONT)
+        assert first.wait_for_result(call_id)["untrusted_content"] == "reply"
+
+
+def test_unacknowledged_message_blocks_no_other_after_a_node_restart(
+    alice_node: Node, peer: Peer
+) -> None:
+    with run_server(alice_node) as server:
+        peer.send_text("first")
+        assert server.read_texts() == ["first"]
+        # The poll that releases the surplus claims of the read ends meanwhile.
+        time.sleep(1)
+        alice_node.kill()
+        alice_node.start()
+        peer.send_text("second")
+        assert server.read_texts() == ["second"]
 
 
 def test_sender_of_a_late_reply_is_checked_when_it_is_read(alice_node: Node, peer: Peer) -> None:

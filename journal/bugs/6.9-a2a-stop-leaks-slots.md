@@ -1,6 +1,6 @@
 # 6.9 Restarting `connect` leaks the slots of `expose`, and stopping `expose` stalls calls
 
-State: fixed
+State: partly fixed
 
 ## Found by
 
@@ -18,15 +18,21 @@ those tasks until its lease expired.
 
 ## Fix
 
-A stopping `connect` reports a disconnection for each open call. For a killed one, `expose` sends a probe in each stream while
-calls wait for a slot, and closes a stream whose probe is not acknowledged within 15 s. Probing at all times was rejected, since
-streams must outlast a node's outage. A closing consumer's poll claims no update and gives up its tasks.
+A stopping `connect` reports a disconnection for each open call. For a killed one, `expose` sends a probe in each stream once
+it has restarted, and closes a stream whose probe is not acknowledged within 15 s if calls wait for a slot. Probing without a restart
+caused 16.3. A closing consumer's poll claims no update and gives up its tasks.
 
 ## Tests
 
 In `clients/conformance/test_a2a_faults.py`: `test_streams_of_a_stopped_connector_free_their_slots`,
 `test_exposer_stops_while_tasks_with_several_messages_end`.
+`tests/regressions/test_gateway_liveness.py` shows what remains.
 
 ## Cost
 
-While all slots are in use and calls wait, an outage of over 15 s ends the affected streams with an error. Their tasks continue.
+After a kill and a restart, calls can wait 20 s for a slot.
+
+## Remaining
+
+Unless a running `expose` sees a killed `connect` restart at the same listen address, its streams keep their slots until they end or
+reach `--timeout`.

@@ -96,10 +96,11 @@ impl ConnectArguments {
         let listener =
             TcpListener::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
         listener.set_nonblocking(true)?;
-        let url = http::format_local_url(listener.local_addr()?);
-        let is_loopback = listen.ip().is_loopback();
+        let listen_address = listener.local_addr()?;
+        let url = http::format_local_url(listen_address);
         let connector =
-            Connector { agent, peer, peer_id, timeout: *timeout, is_loopback, public_url }.start();
+            Connector { agent, peer, peer_id, timeout: *timeout, listen_address, public_url }
+                .start();
         let handler = connector.clone();
         let server = http::spawn_handler(listener, DescriptorBudget::for_node(), move |request| {
             handler.handle_request(request)

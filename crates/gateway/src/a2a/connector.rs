@@ -1,6 +1,6 @@
 //! The client's half of the gateway: a local HTTP server that stands for one remote A2A agent.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,8 +16,8 @@ use hyper::{HeaderMap, StatusCode, Uri};
 use hyper_util::service::TowerToHyperService;
 use tokio::sync::{Mutex, watch};
 use tokio_util::sync::CancellationToken;
-use zoweave_client::types::{Address, AgentId, OpenTaskRequest};
-use zoweave_client::{Agent, Error, Task, to_milliseconds};
+use zoweave_client::types::{Address, AgentId, Digest, OpenTaskRequest};
+use zoweave_client::{Agent, Error, Task, generate_name, to_milliseconds};
 use zoweave_types::json::parse_untrusted_json;
 use zoweave_types::limits::MAX_PAYLOAD_BYTES;
 
@@ -25,7 +25,7 @@ use super::card::{CARD_PATHS, Card, rewrite_card};
 use super::exchange::start_exchange;
 use super::failure::DEADLINE_EXCEEDED;
 use super::registry::TaskRegistry;
-use super::wire::{Frame, Headers, Queue, Request, Response, encode_payload};
+use super::wire::{ConnectorRun, Frame, Headers, Queue, Request, Response, encode_payload};
 use crate::CLOSE_TIMEOUT;
 
 /// After this time the last known card is served, so that a client can go on to queue its calls.
@@ -39,8 +39,8 @@ pub struct Connector {
     pub peer_id: AgentId,
     /// The longest call, including its wait in the peer's mailbox.
     pub timeout: Duration,
-    /// Whether the server listens on loopback. It then refuses host names other than `localhost`.
-    pub is_loopback: bool,
+    /// On loopback, the server refuses host names other than `localhost`.
+    pub listen_address: SocketAddr,
     pub public_url: Option<PublicUrl>,
 }
 
@@ -64,6 +64,7 @@ impl std::str::FromStr for PublicUrl {
 pub(super) struct ConnectorState {
     pub connector: Connector,
     pub tasks: TaskRegistry,
+    run: ConnectorRun,
     /// Each call in progress holds a receiver.
     pub is_stopping: watch::Sender<bool>,
     /// The card that the agent last served to a request without credentials.
@@ -83,8 +84,15 @@ impl Connector {
     /// Starts to fetch the peer's card.
     pub fn start(self) -> RunningConnector {
         let (tasks, is_stopping, public_card) = Default::default();
-        let state = Arc::new(ConnectorState { connector: self, tasks, is_stopping, public_card });
-        tokio::spawn(state.clone().fetch_card(HeaderMap::new(), CARD_REFRESH_TIMEOUT));
+        let address_digest = Digest::hash_bytes(self.listen_address.to_string().as_bytes());
+        let run = ConnectorRun { id: generate_name(), address_digest };
+        let state =
+            Arc::new(ConnectorState { connector: self, tasks, run, is_stopping, public_card });
+        tokio::spawn(state.clone().fetch_card(
+            Queue::Cancellations,
+            HeaderMap::new(),
+            CARD_REFRESH_TIMEOUT,
+        ));
         let router = (CARD_PATHS.into_iter())
             .fold(Router::new(), |router, path| router.route(path, get(serve_card)))
             .fallback(post(serve_call))
@@ -151,7 +159,12 @@ impl RunningConnector {
 }
 
 impl ConnectorState {
-    async fn fetch_card(self: Arc<Self>, headers: HeaderMap, timeout: Duration) -> Response {
+    async fn fetch_card(
+        self: Arc<Self>,
+        queue: Queue,
+        headers: HeaderMap,
+        timeout: Duration,
+    ) -> Response {
         let path = CARD_PATHS[0].to_owned();
         let request = Request {
             path,
@@ -159,9 +172,10 @@ impl ConnectorState {
             headers: Headers::from(&headers),
             body: None,
             marker: None,
+            connector: Some(self.run.clone()),
         };
         let is_anonymous = request.headers.list_credentials().is_empty();
-        let response = match self.connector.call_agent(Queue::Calls, request, timeout).await {
+        let response = match self.connector.call_agent(queue, request, timeout).await {
             Ok(response) => response,
             Err(error) => {
                 let text = format!("cannot fetch the card of {}: {error}", self.connector.peer);
@@ -200,7 +214,7 @@ impl FromRequestParts<Arc<ConnectorState>> for LocalOrigin {
         let public_url = state.connector.public_url.as_ref().map(|url| &url.0);
         let is_public =
             public_url.and_then(Uri::host).is_some_and(|name| name.eq_ignore_ascii_case(host));
-        if state.connector.is_loopback && !is_literal && !is_public {
+        if state.connector.listen_address.ip().is_loopback() && !is_literal && !is_public {
             return refuse(
                 "the Host header must be localhost, an IP address or the host of --public-url",
             );
@@ -221,7 +235,7 @@ async fn serve_card(
 ) -> Response {
     let last_card = state.public_card.lock().await.clone();
     let timeout = if last_card.is_some() { CARD_REFRESH_TIMEOUT } else { state.connector.timeout };
-    let fetch = tokio::spawn(state.fetch_card(headers, timeout));
+    let fetch = tokio::spawn(state.fetch_card(Queue::Calls, headers, timeout));
     let mut response = match last_card {
         None => fetch.await.expect("fetch_card does not panic"),
         Some(last_card) => match tokio::time::timeout(CARD_REFRESH_WAIT, fetch).await {
@@ -248,7 +262,14 @@ async fn serve_call(
     body: String,
 ) -> axum::response::Response {
     let (path, query) = (uri.path().to_owned(), uri.query().map(str::to_owned));
-    let head = Request { path, query, headers: Headers::from(&headers), body: None, marker: None };
+    let head = Request {
+        path,
+        query,
+        headers: Headers::from(&headers),
+        body: None,
+        marker: None,
+        connector: Some(state.run.clone()),
+    };
     let response = start_exchange(state, origin, head, body);
     let response = disconnection.run_until_cancelled(response).await.and_then(Result::ok);
     response.unwrap_or_else(|| StatusCode::BAD_GATEWAY.into_response())

@@ -34,6 +34,10 @@ const KEEP_ALIVE_COMMENT: Bytes = Bytes::from_static(b": keep-alive\n\n");
 /// The second header stops nginx from buffering the events.
 const STREAM_HEADERS: [(&str, &str); 2] =
     [("content-type", "text/event-stream"), ("x-accel-buffering", "no")];
+const GAP_ERROR: &str =
+    "Zoweave failure: events of this stream were lost; get the task for its state";
+const INVALID_FRAME_ERROR: &str = "Zoweave failure: cannot parse the events of this stream, whose task \
+    continues; `a2a connect` and `a2a expose` must be of the same release";
 
 struct Exchange {
     caller: Caller,
@@ -151,7 +155,16 @@ impl Exchange {
                     continue;
                 }
             };
-            match update.payload.parse_json().unwrap_or(Frame::Failure(OUTCOME_UNKNOWN)) {
+            let frame = match update.payload.parse_json() {
+                Ok(frame) => frame,
+                Err(_) if next_index.is_some() && !update.payload.bytes.is_empty() => {
+                    tracing::warn!("{INVALID_FRAME_ERROR}");
+                    self.abort_stream(INVALID_FRAME_ERROR).await;
+                    Frame::StreamEnd { event_count: next_index }
+                }
+                Err(_) => Frame::Failure(OUTCOME_UNKNOWN),
+            };
+            match frame {
                 Frame::Probe => continue,
                 Frame::StreamStart(headers) => {
                     self.start_stream(&headers);
@@ -163,7 +176,7 @@ impl Exchange {
                     self.observe_response(&data).await?;
                     next_index = next_index.filter(|next| *next == index).map(|next| next + 1);
                     if next_index.is_none() {
-                        self.report_gap().await;
+                        self.abort_stream(GAP_ERROR).await;
                     }
                     let data = (self.task.as_ref().filter(|task| task.is_terminal()))
                         .and_then(|task| self.caller.get_failed_task(&task.id))
@@ -173,7 +186,7 @@ impl Exchange {
                 }
                 Frame::StreamEnd { event_count } => {
                     if event_count.is_none() || event_count != next_index {
-                        self.report_gap().await;
+                        self.abort_stream(GAP_ERROR).await;
                     }
                     self.events = None;
                 }
@@ -210,9 +223,7 @@ impl Exchange {
     }
 
     /// Ends the client's stream with an error. The task continues, and the agent has its state.
-    async fn report_gap(&mut self) {
-        let message =
-            "Zoweave failure: events of this stream were lost; get the task for its state";
+    async fn abort_stream(&mut self, message: &str) {
         self.start_stream(&Headers::default());
         self.send_error(A2AError { message: message.into(), ..build_error(OUTCOME_UNKNOWN) }).await;
         self.events = None;

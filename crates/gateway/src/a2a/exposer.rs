@@ -22,6 +22,7 @@ use zoweave_types::limits::MAX_PAYLOAD_BYTES;
 
 use super::failure::{OUTCOME_UNKNOWN, extract_task_failure};
 use super::marker::{convert_for_peer, find_restore};
+use super::restarts::ConnectorStarts;
 use super::rpc::{Call, Operation, TaskSnapshot};
 use super::upstream::{ABANDONED_REQUEST_TIMEOUT, Upstream, UpstreamError, read_response};
 use super::wire::{Frame, Queue, Request, Response, encode_payload};
@@ -31,9 +32,9 @@ use crate::CLOSE_TIMEOUT;
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 /// The events of one stream that may await the node's commit. They form batches meanwhile.
 const MAX_UNCOMMITTED_EVENT_COUNT: usize = 64;
-/// While calls wait for a slot, each stream's connector is probed at this interval.
+/// While a probe is overdue, the exposer checks at this interval whether calls wait for a slot.
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
-/// A stream loses its slot if its connector does not acknowledge a probe within this time.
+/// A probe that is not acknowledged within this time is overdue.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub enum AllowedPeers {
@@ -55,6 +56,7 @@ struct Forwarder {
     exposer: Arc<Exposer>,
     carrier: Task,
     sender: Address,
+    sender_id: AgentId,
     /// The request without its body.
     head: Request,
     call: Call,
@@ -63,9 +65,10 @@ struct Forwarder {
     /// Cancelled once the connector's client has disconnected.
     disconnection: CancellationToken,
     slot_demand: SlotDemand,
+    starts: ConnectorStarts,
 }
 
-/// Notifies the open streams, each of which holds a receiver, that calls wait for a slot.
+/// Notifies the streams with an overdue probe, each of which holds a receiver, that calls wait for a slot.
 type SlotDemand = watch::Sender<()>;
 
 impl Exposer {
@@ -73,6 +76,7 @@ impl Exposer {
     pub async fn run_until(self, shutdown: impl Future) -> zoweave_client::Result<()> {
         let (stop, abort) = (self.upstream.stop.clone(), CancellationToken::new());
         let (exposer, slot_demand) = (Arc::new(self), SlotDemand::default());
+        let starts = ConnectorStarts::default();
         let serve_queue = |queue: Queue| {
             let options = ConsumerOptions {
                 queue: Some(queue.to_name()),
@@ -82,6 +86,7 @@ impl Exposer {
             let builder = exposer.agent.build_server().with_options(options);
             let (exposer, abort, slot_demand) =
                 (exposer.clone(), abort.clone(), slot_demand.clone());
+            let starts = starts.clone();
             let handler = move |message, carrier| {
                 exposer.clone().handle_carrier(
                     queue,
@@ -89,6 +94,7 @@ impl Exposer {
                     carrier,
                     abort.clone(),
                     slot_demand.clone(),
+                    starts.clone(),
                 )
             };
             builder.on_task(handler).start().run_until(stop.cancelled())
@@ -135,6 +141,7 @@ impl Exposer {
         carrier: Task,
         abort: CancellationToken,
         slot_demand: SlotDemand,
+        starts: ConnectorStarts,
     ) -> Result<Payload, HandlerError> {
         let sender = message.sender_address();
         if !self.is_allowed(message.sender) {
@@ -151,17 +158,22 @@ impl Exposer {
             .payload
             .parse_json()
             .map_err(|_| "the payload is not an A2A gateway's request")?;
+        if let (Queue::Cancellations, None, Some(run)) = (queue, &head.body, &head.connector) {
+            starts.record_start(message.sender, run.clone());
+        }
         let (body, call) = (head.body.take(), Call::default());
         let disconnection = CancellationToken::new();
         let mut forwarder = Forwarder {
             exposer: self,
             carrier: carrier.clone(),
             sender,
+            sender_id: message.sender,
             head,
             call,
             task: None,
             disconnection: disconnection.clone(),
             slot_demand,
+            starts,
         };
         let detect_disconnection = async {
             let _ = carrier.receive_update().await;
@@ -272,13 +284,21 @@ impl Forwarder {
         Ok(Frame::StreamEnd { event_count: (!self.disconnection.is_cancelled()).then_some(index) })
     }
 
-    /// Treats a probe that is not acknowledged in time as a disconnection.
+    /// Probes the connector whenever another has started at its address. That one may be on another
+    /// host, so the stream is closed only if the probe is overdue while calls wait for a slot.
     fn probe_connector(&self) -> impl Future<Output = std::convert::Infallible> + use<> {
         let (agent, carrier_id) = (self.exposer.agent.clone(), self.carrier.id());
-        let (mut slot_demand, disconnection) =
-            (self.slot_demand.subscribe(), self.disconnection.clone());
+        let (slot_demand, disconnection) = (self.slot_demand.clone(), self.disconnection.clone());
+        let (starts, peer, run) =
+            (self.starts.clone(), self.sender_id, self.head.connector.clone());
         async move {
-            while slot_demand.changed().await.is_ok() {
+            let Some(run) = run else { return std::future::pending().await };
+            let mut known_id = run.id.clone();
+            loop {
+                known_id = starts.wait_for_start(peer, &run, &known_id).await;
+                if known_id == run.id {
+                    continue;
+                }
                 let probe = async {
                     let request = UpdateTaskRequest {
                         payload: encode_payload(&Frame::Probe),
@@ -287,11 +307,16 @@ impl Forwarder {
                     let change = agent.submit_task_update(carrier_id, request).await?;
                     agent.wait_for_outcome(change.message.id).await
                 };
-                if !matches!(tokio::time::timeout(PROBE_TIMEOUT, probe).await, Ok(Ok(()))) {
-                    disconnection.cancel();
+                let wait_for_demand = async {
+                    tokio::time::sleep(PROBE_TIMEOUT).await;
+                    slot_demand.subscribe().changed().await
+                };
+                tokio::select! {
+                    Ok(()) = probe => {}
+                    _ = starts.wait_for_start(peer, &run, &known_id) => {}
+                    _ = wait_for_demand => disconnection.cancel(),
                 }
             }
-            std::future::pending().await
         }
     }
 

@@ -19,6 +19,7 @@ mod failed_tasks;
 mod failure;
 mod marker;
 mod registry;
+mod restarts;
 mod rpc;
 mod upstream;
 mod webhook;

@@ -127,7 +127,8 @@ impl Upstream {
     /// Holds no lock meanwhile, so calls on known paths do not wait for it.
     async fn fetch_interface_paths(&self) -> Result<Vec<String>, UpstreamError> {
         let (path, headers) = (self.card_path.clone(), Headers::default());
-        let request = Request { path, query: None, headers, body: None, marker: None };
+        let request =
+            Request { path, query: None, headers, body: None, marker: None, connector: None };
         let response = loop {
             let fetch = async {
                 let disconnection = CancellationToken::new();

@@ -68,6 +68,15 @@ pub(super) struct Request {
     pub body: Option<String>,
     /// The marker of the call's task, if the connector does not know the task.
     pub marker: Option<TaskId>,
+    pub connector: Option<ConnectorRun>,
+}
+
+/// One process of the connector.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct ConnectorRun {
+    pub id: Name,
+    /// Of the listen address, which a restarted connector shares with its predecessor.
+    pub address_digest: Digest,
 }
 
 /// A message of the exposer: one `Response`, or `StreamStart`, any `Event`s and `StreamEnd`.
@@ -112,7 +121,8 @@ pub(super) struct Headers(Vec<(String, String)>);
 #[derive(Clone, Copy)]
 pub(super) enum Queue {
     Calls,
-    /// A cancellation must not wait for the calls that it would end.
+    /// A cancellation must not wait for the calls that it would end. Nor must the request for the
+    /// card with which a connector announces its start.
     Cancellations,
     /// See [`super::marker`].
     Markers,

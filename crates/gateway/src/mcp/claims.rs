@@ -6,6 +6,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use futures_util::future::{join, join_all};
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
@@ -17,7 +18,7 @@ use zoweave_client::{Agent, Client, Error, Result, generate_name, retry_call, to
 
 use crate::CLOSE_TIMEOUT;
 
-const LEASE: Duration = Duration::from_secs(15);
+pub(super) const LEASE: Duration = Duration::from_secs(15);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -132,9 +133,11 @@ impl CallConsumer {
 
         let keys: Vec<_> = decisions.iter().map(|(key, _)| key.clone()).collect();
         let release_others = async {
-            self.release_other_claims(&keys).await;
+            let messages = self.poll_inbox(0, Duration::ZERO).await.unwrap_or_default();
+            self.release_other_claims(&messages, &keys).await;
             drop(release_guard);
-        };
+        }
+        .shared();
         let consumer = &self;
         let settlements = decisions.into_iter().map(|(key, decision)| async move {
             if let Ok((settlement, _release_guard)) = decision.await {
@@ -142,7 +145,8 @@ impl CallConsumer {
             }
         });
         tokio::select! {
-            _ = join(release_others, join_all(settlements)) => {}
+            _ = join(release_others.clone(), join_all(settlements)) => {}
+            result = release_others.then(|()| self.receive_repeated_offers(&keys)) => match result {},
             result = self.renew_lease() => match result {},
         }
     }
@@ -157,10 +161,24 @@ impl CallConsumer {
     }
 
     /// Releases what the node claimed ahead, or put in a response that was not read.
-    async fn release_other_claims(&self, kept_keys: &[DeliveryKey]) {
-        let messages = self.poll_inbox(0, Duration::ZERO).await.unwrap_or_default();
+    async fn release_other_claims(&self, messages: &[ReceivedMessage], kept_keys: &[DeliveryKey]) {
         let keys = messages.iter().map(ReceivedMessage::key).filter(|key| !kept_keys.contains(key));
         join_all(keys.map(|key| self.settle_claim(key, Settlement::Release))).await;
+    }
+
+    /// A restarted node withholds a sender's later messages until it has offered each claim again.
+    async fn receive_repeated_offers(&self, kept_keys: &[DeliveryKey]) -> Infallible {
+        let mut request = PollRequest { max_in_flight: 0, wait_ms: 0, ..self.request.clone() };
+        loop {
+            tokio::time::sleep(RENEWAL_INTERVAL).await;
+            while let Ok(response) = self.client.poll_inbox(&request).await {
+                request.cursor = Some(response.cursor);
+                if response.messages.is_empty() {
+                    break;
+                }
+                self.release_other_claims(&response.messages, kept_keys).await;
+            }
+        }
     }
 
     /// The poll has no cursor, so it also returns the claims of a response that was lost.

@@ -16,7 +16,7 @@ use zoweave_client::types::{
 };
 use zoweave_client::{Agent, Error, Result, generate_name, to_milliseconds};
 
-use super::claims::{Claim, Claimer};
+use super::claims::{Claim, Claimer, LEASE};
 use super::content::{describe_message, is_last_part};
 use super::tool::CallContext;
 
@@ -28,7 +28,7 @@ const RECENT_MESSAGE_COUNT: usize = 64;
 const HANDLE_LENGTH: usize = 12;
 /// Each request has a queue of its own, in which a late reply waits for a read of any run.
 const REPLY_QUEUE_PREFIX: &str = "mcp-reply-";
-/// How often a read looks for late replies. Another server's call claims its reply sooner.
+/// How often a read looks for late replies.
 const LATE_REPLY_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a read waits for a listed reply, which another server may have taken.
 const LATE_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -38,6 +38,9 @@ const CANCELLATION_DELAY: Duration = Duration::from_secs(1);
 pub(super) struct Inbox {
     agent: Agent,
     claimer: Claimer,
+    /// The prefix of the reply queues of this run.
+    own_queue_prefix: String,
+    started_at: Instant,
     stop: CancellationToken,
     /// One read claims at a time, so that together they keep to the limit.
     read_lock: tokio::sync::Mutex<()>,
@@ -80,7 +83,16 @@ impl Inbox {
     pub fn start(agent: &Agent, stop: CancellationToken) -> Arc<Self> {
         let (claimer, (read_lock, messages)) =
             (Claimer::new(agent.clone(), stop.clone()), Default::default());
-        let inbox = Arc::new(Self { agent: agent.clone(), claimer, stop, read_lock, messages });
+        let own_queue_prefix = format!("{REPLY_QUEUE_PREFIX}{}", generate_handle());
+        let inbox = Arc::new(Self {
+            agent: agent.clone(),
+            claimer,
+            own_queue_prefix,
+            started_at: Instant::now(),
+            stop,
+            read_lock,
+            messages,
+        });
         // The node fails tasks as `no_consumer` unless it knows that the agent reads this queue.
         let (reader, deadline) = (inbox.clone(), Instant::now());
         tokio::spawn(async move { reader.claimer.claim_messages(None, 0, deadline).await });
@@ -116,7 +128,7 @@ impl Inbox {
     }
 
     pub fn create_reply_queue(&self) -> AwaitedQueue<'_> {
-        let name = format!("{REPLY_QUEUE_PREFIX}{}", generate_name());
+        let name = format!("{}{}", self.own_queue_prefix, generate_name());
         let name: Name = name.parse().expect("the prefix and 32 digits are a valid name");
         self.lock_messages().awaited_queues.insert(name.clone());
         AwaitedQueue { name, inbox: self }
@@ -222,12 +234,17 @@ impl Inbox {
         }
     }
 
-    /// Claims the waiting replies to requests that were cancelled or timed out.
+    /// Claims the waiting replies to requests that were cancelled or timed out. The call of
+    /// another server counts as ended once it has left its reply unclaimed for [`LEASE`], or since
+    /// before this server started.
     async fn claim_late_replies(&self, limit: usize) -> Result<Vec<Claim>> {
         let mut queues = self.agent.list_queues().await?;
+        let min_foreign_age_ms = to_milliseconds(LEASE.min(self.started_at.elapsed()));
         queues.retain(|info| {
             let is_abandoned = |name: &Name| {
                 name.starts_with(REPLY_QUEUE_PREFIX)
+                    && (name.starts_with(&self.own_queue_prefix)
+                        || info.oldest_age_ms >= min_foreign_age_ms)
                     && !self.lock_messages().awaited_queues.contains(name)
             };
             info.oldest_age_ms >= to_milliseconds(LATE_REPLY_INTERVAL)
