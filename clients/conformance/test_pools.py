@@ -1,6 +1,9 @@
 """Several processes serve one agent. docs/clients.md describes each case."""
 
 from collections.abc import Callable
+from pathlib import Path
+
+import pytest
 
 from driver import Driver
 from federation import Node, wait_until
@@ -37,6 +40,19 @@ def test_lease_survives_a_blocked_event_loop(alice: Driver, bob: Driver) -> None
     # This message ends the open poll, which would have kept the lease.
     alice.start_sends(bob.address, ["second"])
     assert [alice.take_result(), alice.take_result()] == [["delivered"]] * 2
+
+
+@pytest.mark.parametrize("start_driver", ["typescript"], indirect=True)
+def test_lease_survives_a_slow_start_of_its_thread(
+    alice: Driver, bob_node: Node, start_driver: Callable[..., Driver], tmp_path: Path
+) -> None:
+    preload_path = tmp_path / "delay-threads.cjs"
+    preload_path.write_text(
+        'if (!require("node:worker_threads").isMainThread)'
+        "  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 8000);"
+    )
+    bob = start_driver("bob", bob_node.environment | {"NODE_OPTIONS": f"--require={preload_path}"})
+    test_lease_survives_a_blocked_event_loop(alice, bob)
 
 
 def test_message_that_kills_each_worker_fails_after_max_attempts(

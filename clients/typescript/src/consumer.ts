@@ -72,6 +72,7 @@ export class Consumer {
     maxInFlight = this.options.concurrency ?? 1,
   ): AsyncGenerator<Message[]> {
     this.#stopRenewals ??= this.leases.startRenewals(this.id, this.#leaseMs);
+    await this.leases.waitForThread();
     const abortPoll = () => this.#poll?.abort();
     signal.addEventListener("abort", abortPoll);
     try {

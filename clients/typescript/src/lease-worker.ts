@@ -24,6 +24,7 @@ parentPort?.on("message", ({ consumer, leaseMs }: LeaseCommand) => {
   // It ends only by the abort.
   renewLease(consumer, leaseMs, stop.signal).catch(() => {});
 });
+parentPort?.postMessage("ready");
 
 async function renewLease(consumer: string, leaseMs: number, signal: AbortSignal): Promise<void> {
   const request = { consumer, messages: [] };

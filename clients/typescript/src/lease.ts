@@ -16,6 +16,8 @@ export interface LeaseCommand {
 /** One client's renewals. Its thread starts with the first consumer. */
 export class LeaseKeeper {
   #worker?: Worker;
+  #isClosed = false;
+  #startup?: Promise<unknown>;
 
   constructor(private readonly workerData: LeaseWorkerData) {}
 
@@ -26,7 +28,13 @@ export class LeaseKeeper {
     return () => worker.postMessage({ consumer } satisfies LeaseCommand);
   }
 
+  /** Waits until the thread runs or has failed. A claim made earlier could expire first. */
+  async waitForThread(): Promise<void> {
+    await this.#startup;
+  }
+
   async close(): Promise<void> {
+    this.#isClosed = true;
     await this.#worker?.terminate();
   }
 
@@ -37,7 +45,9 @@ export class LeaseKeeper {
       const warning = `a blocked event loop now loses its leases, since their thread failed: ${message}`;
       process.emitWarning(warning, "ZoweaveWarning");
     });
-    worker.unref();
+    this.#startup = new Promise((resolve) => worker.once("message", resolve).once("exit", resolve));
+    // A pending termination must keep the process alive.
+    worker.once("message", () => this.#isClosed || worker.unref());
     return worker;
   }
 }
