@@ -17,6 +17,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [7.15](7.15-node-disk-grows.md) A node's disk grows without bound
 - [13.9](13.9-rotation-discards-receipts.md) A rotation and a clean stop discard receipts
 - [15.5](15.5-offline-secret-after-group-restore.md) An agent created with an offline secret during a failover does not attach
+- [16.6](16.6-resumed-worker-skips-attempt.md) A task hangs if it returns to a paused worker after another worker's attempt
 
 ## Partly fixed
 
@@ -40,6 +41,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [5.16](5.16-update-leaves-stream-order.md) A task's update leaves its stream's order
 - [6.1](6.1-libraries-skip-updates.md) A library's task completes with missing updates
 - [6.7](6.7-a2a-task-continues-after-restore.md) An A2A task continues after a restore
+- [6.9](6.9-a2a-stop-leaks-slots.md) Restarting `connect` leaks the slots of `expose`, and stopping `expose` stalls calls
 - [8.6](8.6-export-without-receipts.md) An exported log is invalid, and an alias of a removed hub is unreachable
 - [10.19](10.19-ready-while-awaiting-notice.md) A node is ready although its agents await a notice
 - [11.2](11.2-redelivered-task-loses-input.md) A task's input is `delivered` unread, and lost in a redelivery
@@ -49,6 +51,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [14.1](14.1-upgraded-retry-runs-twice.md) A timely retry that waits during the upgrade runs twice
 - [14.3](14.3-markers-fill-session-log.md) Markers fill the session log, so a restore fails unclaimed mail
 - [14.8](14.8-restore-fails-long-lived-message.md) A restore fails a 7-day message although all clocks agree
+- [16.4](16.4-mcp-server-takes-other-reply.md) A second MCP server takes the reply of a running `send_request`
 
 ## Fixed
 
@@ -115,7 +118,6 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [6.5](6.5-mcp-acknowledges-unseen-messages.md) MCP acknowledges messages that its client never saw
 - [6.6](6.6-a2a-many-headers.md) A peer's 25,000 headers abort `a2a expose`
 - [6.8](6.8-a2a-wrong-failure-reports.md) An executed request is reported as not sent, and a subscriber's restore cancels a task
-- [6.9](6.9-a2a-stop-leaks-slots.md) Restarting `connect` leaks the slots of `expose`, and stopping `expose` stalls calls
 - [6.10](6.10-numbers-and-headers-altered.md) `ListTasks` and card details alter doubles, and non-ASCII headers are dropped
 - [6.11](6.11-withdrawn-card-returns.md) A withdrawn card returns, and a search depends on letter case
 - [7.1](7.1-restart-selects-wrong-invitation.md) After a move, a restart selects a revoked invitation, or loses one
@@ -199,3 +201,8 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [15.3](15.3-single-restore-stops-five-hubs.md) With one of five hubs down, one restore stops the other groups
 - [15.4](15.4-init-with-existing-key.md) Hubs that are recreated with `hub init` revive a revoked key
 - [15.6](15.6-acting-primary-without-own-group.md) An acting primary whose own group has no majority is not replaced
+- [16.1](16.1-redelivery-discards-input.md) A redelivered task discards unread input as `delivered`
+- [16.2](16.2-mcp-claim-blocks-after-restart.md) After a node's restart, an unacknowledged MCP message hides its sender's later mail
+- [16.3](16.3-a2a-probe-cuts-live-streams.md) `a2a expose` cuts the streams of live clients while a call waits for a slot
+- [16.5](16.5-a2a-mixed-releases.md) A 0.3 `connect` reports the streamed tasks of a 0.2 `expose` as failed
+- [16.7](16.7-lease-thread-starts-late.md) A TypeScript worker loses its first lease if the renewal thread starts late
