@@ -1,6 +1,6 @@
 # 10.10 A restore fails messages that were released before the backup
 
-State: fixed
+State: partly fixed
 
 ## Found by
 
@@ -23,8 +23,12 @@ whose latest stored release is logged without a later claim or failure.
 
 In `crates/sim/tests/scripted/messaging/dead_letters.rs`:
 `message_that_was_released_before_the_backup_fails_only_if_it_was_claimed_again`.
+`tests/regressions/test_released_messages.py` has the expected failures for a ninth release and for a detached agent.
 
 ## Cost
 
-Up to two entries in the session log for each release. Only a message's first 8 releases are logged, and none of a
-detached agent; any other leaves the message claimed for a restore.
+Up to two entries in the session log for each release.
+
+## Remaining
+
+A restore still fails a released message as `outcome_unknown` if that release was not logged: it followed the message's eighth, its agent was detached, or it exceeded the agent's quota of 1,024 markers.

@@ -24,4 +24,4 @@ In `crates/sim/tests/scripted/messaging/task_outcomes.rs`: `transferred_task_sur
 
 ## Cost
 
-Such a transfer needs an attached agent, and the request is not redelivered if the new owner dies. An input that the former owner holds without `redeliver` still fails the task at its death, since that input may be lost.
+Such a transfer needs an attached agent, and the request is not redelivered if the new owner dies. An input that the former owner holds without `redeliver` still fails the task at its death, since that input may be lost. That is the rule for any dead consumer's claim, so a former owner must settle its input.

@@ -1,6 +1,6 @@
 # 11.1 A redelivered task completes with swapped answers
 
-State: fixed
+State: partly fixed
 
 ## Found by
 
@@ -23,7 +23,12 @@ that has asked none gets them, since it may continue from a checkpoint.
 ## Tests
 
 In `clients/conformance/test_task_updates.py`: `test_redelivered_task_skips_the_answer_to_an_earlier_attempt`.
+`test_skipped_answer_before_a_large_backlog_is_not_delivered` in `tests/regressions/test_task_limits.py` is the expected failure.
 
 ## Cost
 
 A skipped answer fails only when the handler ends (16.1), because a rejection would fail the task.
+
+## Remaining
+
+A skipped answer is `delivered` although no handler read it, if its server has over 4,096 unsettled inputs or 64 MiB of them. The Rust library also acknowledges it if the handler detaches its task; that case comes from reading the code, and has no test.

@@ -23,8 +23,8 @@ request's slot of `max_in_flight`.
 ## Tests
 
 In `clients/conformance/test_task_updates.py`: `test_redelivered_task_gets_its_input_again`,
-`test_unread_input_takes_no_slot_and_is_not_delivered`. The test of 5.7 in `tests/regressions/test_libraries.py` shows
-the remaining limit.
+`test_unread_input_takes_no_slot_and_is_not_delivered`. `test_redelivered_task_gets_a_large_backlog_of_input` in
+`tests/regressions/test_task_limits.py` is the expected failure.
 
 ## Cost
 

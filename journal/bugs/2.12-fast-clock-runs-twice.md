@@ -1,6 +1,6 @@
 # 2.12 A message from a clock that was days ahead runs twice
 
-State: fixed
+State: partly fixed
 
 ## Found by
 
@@ -25,8 +25,14 @@ that 0.1 or 0.2 accepted keep the earlier rule.
 
 In `crates/sim/tests/scripted/messaging/send_identity.rs`:
 `backup_with_an_expiry_that_was_lowered_runs_no_handler_once_hubs_accept_it`.
+`tests/regressions/test_lowered_expiry.py` is the expected failure. It is skipped, in CI too, unless `PREVIOUS_BINARY` names a build of 0.2.
+With 0.2 the message was offered twice, and with 0.3 in that role once.
 
 ## Cost
 
 One row is written for each new link. A restore can fail an untransmitted message that was accepted before the node had
 reached a hub, if its lifetime and the preceding downtime exceed 7 days.
+
+## Remaining
+
+A message that 0.1 or 0.2 accepted under a clock days ahead has no mark. It runs twice if a backup from before the lowering is restored in the week before the wrong expiry.

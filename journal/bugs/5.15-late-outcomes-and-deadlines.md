@@ -1,6 +1,6 @@
 # 5.15 Outcomes and deadlines are late
 
-State: fixed
+State: partly fixed
 
 ## Found by
 
@@ -21,7 +21,12 @@ No filter applies to `gap`. A step counts at once as far as the hub's clock agre
 ## Tests
 
 `type_filter_does_not_hide_a_published_gap` in `event_log.rs`. In `crates/sim/tests/scripted/messaging/clock_errors.rs`: `correction_of_a_slow_clock_counts_at_once`. In `crates/sim/tests/scripted/messaging/task_outcomes.rs`: `fast_clock_of_the_requester_does_not_delay_the_deadline_at_the_worker`.
+`test_task_of_a_fast_requester_does_not_start_after_its_timeout` in `tests/regressions/test_task_limits.py` is the expected failure.
 
 ## Cost
 
-None. Under a requester's fast clock, the worker's side can still end later by the time that the request waited for its claim.
+None.
+
+## Remaining
+
+Under a requester's fast clock, the worker's side ends later by the time that the request waited for its claim, up to the clock's error. If that requester is down, the request is still offered after its timeout.

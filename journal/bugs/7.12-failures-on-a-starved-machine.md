@@ -23,7 +23,8 @@ Not attempted yet. Repeat that scenario under a CPU quota, and compare each expi
 
 ## Tests
 
-None, since no small case has shown it.
+`tests/regressions/test_suspensions.py` has the mark, but we have not seen it fail. Beside 19 messages and a task, it suspends the nodes, the hubs,
+and all of them with the consumer, twice each for 4 s under a lease of 3 s.
 
 ## Cost
 
@@ -34,6 +35,9 @@ None so far.
 We suspended a node 8 times for 3 to 25 s beside a live Python consumer. In a second run we suspended it 16 times, and then all
 four hubs 8 times, for 0.9 to 8 s with 2 ms between. All 40 messages were delivered in both runs, on release 0.2 too, so these
 runs do not show that the bug is gone.
+
+Suspending the consumer alone for longer than its lease failed the task and 16 of 19 messages as `outcome_unknown`. That is the documented
+end of a lease, so the test omits it. The lab's lease is 5 s, which makes this a likely cause, but not a proven one.
 
 ## Remaining
 

@@ -26,6 +26,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [2.2](2.2-canceled-message-sent-after-restore.md) A canceled message is processed after its sender's restore
 - [2.7](2.7-restore-fails-waiting-mail.md) A busy agent's restore fails its waiting mail
 - [2.11](2.11-earlier-recovery-fails-new-mail.md) After an earlier recovery, a crash or a retry fails new messages and tasks
+- [2.12](2.12-fast-clock-runs-twice.md) A message from a clock that was days ahead runs twice
 - [3.6](3.6-restore-revives-access.md) Revoked tokens and blocked senders work again after a directory's restore
 - [3.14](3.14-expired-message-blocks-stream.md) An expired message blocks its stream while its sender is offline
 - [4.4](4.4-group-restore-revives-revoked-key.md) A restore of a whole group revives a revoked key
@@ -38,13 +39,17 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [5.2](5.2-canceled-task-starts.md) A task that was canceled while its worker was down starts
 - [5.7](5.7-task-updates-lost.md) A task's updates are lost or reordered
 - [5.10](5.10-silent-connection-loses-lease.md) A silently dropped connection loses a live worker's lease
+- [5.15](5.15-late-outcomes-and-deadlines.md) Outcomes and deadlines are late
 - [5.16](5.16-update-leaves-stream-order.md) A task's update leaves its stream's order
 - [6.1](6.1-libraries-skip-updates.md) A library's task completes with missing updates
 - [6.7](6.7-a2a-task-continues-after-restore.md) An A2A task continues after a restore
 - [6.9](6.9-a2a-stop-leaks-slots.md) Restarting `connect` leaks the slots of `expose`, and stopping `expose` stalls calls
 - [8.6](8.6-export-without-receipts.md) An exported log is invalid, and an alias of a removed hub is unreachable
+- [10.10](10.10-restore-fails-released-messages.md) A restore fails messages that were released before the backup
 - [10.19](10.19-ready-while-awaiting-notice.md) A node is ready although its agents await a notice
+- [11.1](11.1-redelivered-task-gets-stale-answer.md) A redelivered task completes with swapped answers
 - [11.2](11.2-redelivered-task-loses-input.md) A task's input is `delivered` unread, and lost in a redelivery
+- [11.8](11.8-stale-attempt-ends-task.md) A worker that lost its task to a redelivery can end it
 - [13.4](13.4-second-identity-after-move.md) A directory from before a move creates a second identity
 - [13.5](13.5-restore-before-move-revives-token.md) A directory from before a move revives a revoked token
 - [13.6](13.6-failover-block-lost.md) A block from a failover does not hold after a restore
@@ -75,7 +80,6 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [2.8](2.8-reused-key-mixes-messages.md) A reused key gets another message's result, reply or position
 - [2.9](2.9-reused-key-fails-after-restore.md) A reused key fails after the recipient's restore
 - [2.10](2.10-read-result-reported-unprocessed.md) A result that was read fails as unprocessed
-- [2.12](2.12-fast-clock-runs-twice.md) A message from a clock that was days ahead runs twice
 - [3.1](3.1-failed-sender-check-deletes-mail.md) A passing failure of the sender check deletes an offline sender's mail
 - [3.2](3.2-move-strands-mailbox.md) A move leaves an offline sender's mail at the old hub
 - [3.3](3.3-move-before-new-group-holds-log.md) A move is signed before the new group holds the log
@@ -110,7 +114,6 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [5.12](5.12-pool-reorders-messages.md) Messages are reordered after a crash, a release or a cancellation
 - [5.13](5.13-answered-call-fails.md) An answered call is reported as failed
 - [5.14](5.14-concurrency-exceeded.md) More handlers run than `concurrency` allows, and Python's `close` mishandles tasks
-- [5.15](5.15-late-outcomes-and-deadlines.md) Outcomes and deadlines are late
 - [6.1](6.1-a2a-stream-loses-events.md) An A2A stream loses events and still ends as completed
 - [6.2](6.2-a2a-completed-task-reported-failed.md) A completed A2A task is reported as failed
 - [6.3](6.3-mcp-repeated-key.md) After an MCP restart and restores, a repeated key is processed twice
@@ -142,7 +145,6 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [10.7](10.7-new-agent-cannot-leave-dead-hub.md) An agent that was created during a failover can neither move nor rotate
 - [10.8](10.8-former-owner-fails-task.md) The former owner's death fails a transferred task
 - [10.9](10.9-wrong-hub-fails-stream.md) One wrong address fails correctly addressed messages
-- [10.10](10.10-restore-fails-released-messages.md) A restore fails messages that were released before the backup
 - [10.11](10.11-dead-letter-deletion-removes-result.md) Deleting a dead letter deletes its task's result
 - [10.12](10.12-short-pause-counts-against-lease.md) A node's short pause counts against a lease
 - [10.13](10.13-waiting-settlement-loses-lease.md) A lease expires during its consumer's settlement call
@@ -153,12 +155,10 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [10.18](10.18-no-consumer-fails-early.md) `no_consumer` after 1 s instead of 10
 - [10.20](10.20-cancellation-depends-on-clocks.md) A cancellation withdraws nothing under clock skew
 - [10.21](10.21-other-payload-format-falsely-delivered.md) A used key with another payload format or task state gets the first outcome
-- [11.1](11.1-redelivered-task-gets-stale-answer.md) A redelivered task completes with swapped answers
 - [11.3](11.3-subtask-error-leaves-task-open.md) TypeScript swallows a handler's exception, and its task stays open
 - [11.4](11.4-expose-stop-fails-unsent-calls.md) A clean stop of `a2a expose` fails calls that never reached the agent
 - [11.5](11.5-queued-send-reported-unapplied.md) A queued send is reported as not applied
 - [11.6](11.6-mcp-claims-beyond-limit.md) MCP claims messages beyond `limit`
-- [11.8](11.8-stale-attempt-ends-task.md) A worker that lost its task to a redelivery can end it
 - [11.9](11.9-invalid-address-stops-batcher.md) One Python send to a list hangs all later sends
 - [11.11](11.11-a2a-timeout-ignored.md) `a2a connect` ignores `--timeout` while its node is down
 - [11.12](11.12-receive-discards-binary-payload.md) `receive` acknowledges a binary payload without printing it

@@ -8,6 +8,8 @@ import signal
 import subprocess
 import time
 
+from driver import Driver
+
 from .checks import HarnessError, wait_until
 
 
@@ -145,6 +147,16 @@ class Process:
 
     def run_command(self, *arguments, check=True):
         return self.cluster.run_command(*arguments, "--node", self.directory, check=check)
+
+    def start_driver(self, name):
+        """Start a Python client process for the agent name. The cluster kills it when it closes."""
+        environment = {
+            "ZOWEAVE_URL": f"http://127.0.0.1:{self.http_port}",
+            "ZOWEAVE_TOKEN": (self.directory / "secrets/api.token").read_text().strip(),
+        }
+        driver = Driver("python_async", name, self.cluster.environment | environment)
+        self.cluster.resources.callback(driver.kill)
+        return driver
 
     def create_agent(self, name):
         self.call_api("/v1/agents", {"name": name})

@@ -1,0 +1,46 @@
+"""Repeated suspensions, which model CPU starvation, fail nothing beside a live consumer."""
+
+import signal
+import time
+
+import pytest
+
+from harness.checks import assert_promise, wait_until
+
+LEASE_MS = 3000
+# It exceeds LEASE_MS, so a consumer that was suspended without its node would count as dead.
+SUSPENSION_SECONDS = 4
+
+
+@pytest.mark.known_bug("7.12")
+def test_suspensions_fail_no_message_or_task(cluster):
+    hubs = cluster.start_hubs(4)
+    sender, recipient = cluster.start_node("sender", hubs[0]), cluster.start_node("worker", hubs[1])
+    sender.create_agent("alice")
+    consumer = recipient.start_driver("bob")
+    consumer.start_server(concurrency=32, lease_ms=LEASE_MS)
+    task = sender.open_task("alice", consumer.address, "pause")
+    messages = [sender.send_message("alice", consumer.address, "block")]
+    wait_until(consumer.list_handled_texts, "the first handler", 60, is_required=False)
+    node_processes, hub_processes = [sender.child, recipient.child], [hub.child for hub in hubs]
+    groups = [node_processes, hub_processes, [*node_processes, *hub_processes, consumer.process]]
+
+    for group in groups * 2:
+        messages += [sender.send_message("alice", consumer.address, "block") for _ in range(3)]
+        for process in group:
+            process.send_signal(signal.SIGSTOP)
+        time.sleep(SUSPENSION_SECONDS)
+        for process in group:
+            process.send_signal(signal.SIGCONT)
+    consumer.run_command("resume")
+
+    def list_states():
+        outcomes = [sender.get_task("alice", task), *map(sender.get_outcome, messages)]
+        return [(item["state"], (item.get("failure") or item).get("reason")) for item in outcomes]
+
+    def is_final():
+        return all(state in ("completed", "delivered", "failed") for state, _ in list_states())
+
+    wait_until(is_final, "all outcomes", 120, is_required=False)
+    states = list_states()
+    assert_promise(set(states) == {("completed", None), ("delivered", None)}, states)
