@@ -1,0 +1,119 @@
+# The cost of the fixes in 0.3
+
+The fixes between `79adbac` (release 0.2) and `630ba1a` raise the hubs' CPU time per message by 51 to 92%, and the nodes' by 15 to 18%.
+The longest wait in a hub's outage stays within the required 2 s. **Unaffected traffic in that scenario now misses its p99 of 100 ms in every run.**
+The fixes stay, and nothing was optimized. Commits after `630ba1a` were not measured.
+
+## Method
+
+Each commit ran with its own lab and checker. The scenario files are the same in both.
+
+```sh
+cargo build --release --locked --workspace --bin zoweave --bin zoweave-lab
+taskset -c 0-7 target/release/zoweave-lab run scenarios/two-hubs.toml --report two-hubs.json
+taskset -c 0-7 target/release/zoweave-lab run scenarios/hub-outage.toml --report hub-outage.json
+```
+
+The virtual machine had 32 AMD EPYC cores, 128 GiB and no other work; its host had other tenants. The commits alternated, three times each, without a warm-up.
+A cell lists every run in order, and a ratio compares medians. CPU per message is `resources.KIND.cpu_seconds` divided by the scheduled messages of all traffic.
+
+## `two-hubs`
+
+It ran alone, with 16,842 messages. All six runs passed.
+
+| Figure | `79adbac` | `630ba1a` | Ratio |
+|---|---|---|---|
+| `latency_ms.p50` | 5.13, 5.06, 4.80 | 8.18, 8.69, 8.68 | 1.7 |
+| `latency_ms.p99` | 8.62, 8.96, 8.43 | 13.8, 15.1, 15.2 | 1.8 |
+| `latency_ms.max` | 39.3, 32.1, 29.3 | 48.5, 40.4, 41.2 | 1.3 |
+| `handler_latency_ms.p50` | 3.41, 3.36, 3.20 | 6.22, 6.62, 6.61 | 2.0 |
+| `handler_latency_ms.p99` | 6.07, 6.32, 5.92 | 11.0, 12.0, 11.7 | 1.9 |
+| Hubs' CPU per message, ms | 0.80, 0.79, 0.77 | 1.51, 1.53, 1.51 | 1.92 |
+| Nodes' CPU per message, ms | 1.50, 1.47, 1.43 | 1.65, 1.73, 1.73 | 1.18 |
+
+## `hub-outage`
+
+It ran alone, with 116,069 messages. All six runs passed; the scenario's checks do not limit latency.
+
+| Figure | `79adbac` | `630ba1a` | Ratio |
+|---|---|---|---|
+| `to-hub`, `latency_ms.max` | 274, 182, 495 | 676, 1,050, 1,620 | 3.8 |
+| `from-hub`, `latency_ms.max` | 220, 138, 483 | 681, 1,040, 1,310 | 4.7 |
+| Unaffected traffic (`control`), `latency_ms.p50` | 8.04, 7.65, 8.80 | 103, 156, 123 | 15 |
+| Its `latency_ms.p99` | 27.7, 24.0, 71.9 | 319, 562, 481 | 17 |
+| Its `latency_ms.max` | 77, 60, 185 | 646, 772, 890 | 10 |
+| Hubs' CPU per message, ms | 1.90, 1.86, 2.00 | 2.97, 2.81, 2.87 | 1.51 |
+| Nodes' CPU per message, ms | 2.48, 2.41, 2.61 | 2.78, 2.97, 2.84 | 1.15 |
+| Peak memory of all hubs, GB | 1.14, 1.14, 1.17 | 1.03, 1.01, 1.01 | 0.89 |
+
+Hubs and nodes now use 6.1 of the 8 cores, against 4.6, and the lab runs on the same cores. Waiting for a core may explain why the median latency
+grows by 115 ms here and by 4 ms with two hubs. No run was profiled, so the cost is not attributed to single fixes.
+
+## Three scenarios side by side
+
+These ran once per commit, at the same time, on 8 separate cores each and one shared disk. They probably disturbed each other: at `79adbac`,
+unaffected traffic in `cloned-identity` had 100 times the p99 of the earlier runs on the steady machine below.
+The 11 minutes of `scenarios/emergency-rotations.toml` were not run; the version in `scenarios/benchmarks` takes two.
+
+| Scenario | Figure | `79adbac` | `630ba1a` |
+|---|---|---|---|
+| `hub-restore` | Checks | Passed | Passed |
+| | `recovery_ms.p99` | 89.5 | 876 |
+| | `notice_recovery_ms.max` | 581 | 1,450 |
+| | Unaffected traffic, `latency_ms`: p50; p99 | 9.54; 42.6 | 131; 1,470 |
+| | CPU seconds: hubs; nodes | 191; 241 | 293; 290 |
+| | Peak memory of all hubs, GB | 1.66 | 1.43 |
+| `cloned-identity` | Checks | **Failed** | **Failed** |
+| | `hot-spot` delivered, % | 98.47 | 98.08 |
+| | `mailbox_recovery_ms.max` | 6,510 | 4,420 |
+| | Unaffected traffic, `latency_ms`: p50; p99 | 26; 2,420 | 1,530; 3,920 |
+| | CPU seconds: hubs; nodes | 108; 162 | 140; 185 |
+| `benchmarks/emergency-rotations` | Checks | Passed | Passed |
+| | `revocation_ms.p99` | 272 | 635 |
+| | Unaffected traffic, `latency_ms`: p50; p99 | 12.5; 2,270 | 655; 3,650 |
+| | CPU seconds: hubs; nodes | 209; 299 | 323; 356 |
+
+`cloned-identity` expects 99.5% of `hot-spot` to be delivered. 95 and 119 of those messages ended as `outcome_unknown`. The checker found no violated
+promise in either run. Whether `630ba1a` passes that scenario alone was not measured.
+
+## The figures that these replace
+
+The machines are those of [Performance](../docs/performance.md#method). A bold figure misses its requirement.
+
+On the steady machine, `101fe43d` and 0.1 ran alternately:
+
+| Scenario | Figure | Result | 0.1 | Required, goal |
+|---|---|---|---|---|
+| `hub-outage`: a hub with 8,000 agents is away for 60 s | `latency_ms.max` to that hub | 963, 388, 405 | 66,900, 65,500, 66,400 | 2,000, 400 |
+| | The same from that hub | 660, 312, 353 | 66,700, 65,600, 66,100 | 2,000, 400 |
+| | Unaffected traffic, `latency_ms.p99` | **185**, 34, 85 | 415, 336, 330 | 100, 25 |
+| | CPU seconds of all hubs | **220, 222, 227** | 143, 121, 138 | 1.5 times 0.1's |
+| | CPU seconds of all nodes | **295, 285, 298** | 318, 275, 303 | 0.85 times 0.1's |
+| | Peak memory of all hubs, GB | 1.11, 1.16, 1.16 | 1.69, 1.77, 1.67 | |
+| `cloned-identity` | `hot-spot` delivered, % | 100, 100, 99.98 | 99.93, 100, 99.93 | 99.5 |
+| | `mailbox_recovery_ms.max` | 2,350, 2,340, 2,290 | 2,280, 2,280, 2,300 | 3,000 |
+| | Unaffected traffic, `latency_ms.p99` | 18, 20, 22 | 56, 198, 91 | 100, 25 |
+
+So did `d75dd1bf` and the [baseline](baseline.md), in `hub-restore` without its key histories:
+
+| Figure | Result | Baseline | Required, goal |
+|---|---|---|---|
+| `recovery_ms.p99` | 96, 75, 109 | 8,520, 4,160, 5,830 | 1,500, 250 |
+| `notice_recovery_ms.max` | 368, 290, 301 | 8,600, 4,270, 5,650 | 2,000, 500 |
+| Unaffected traffic, `latency_ms.p99` | **165**, 51, 69 | 264, 167, 138 | 100, 25 |
+| Peak memory of all hubs, GB | 1.18, 1.16, 1.16 | 0.85, 0.84, 0.84 | 1.7, 0.85 |
+
+On the shared machines, at `a76d827c`:
+
+| Scenario | Figure | Result | Required, goal |
+|---|---|---|---|
+| `hub-restore` | `recovery_ms.p99` | 1,470 | 1,500, 250 |
+| | `notice_recovery_ms.max` | **2,280** | 2,000, 500 |
+| | Unaffected traffic, `latency_ms.p99` | **759** | 100, 25 |
+| | Peak memory of all hubs, GB | 1.47 | 1.7, 0.85 |
+| `cloned-identity` | `hot-spot` delivered, %, at median latencies of 12, 158 and 694 ms | 99.97, **99.42, 98.25** | 99.5 |
+| | `mailbox_recovery_ms.max` | 2,690, **3,600, 6,610** | 3,000 |
+| `emergency-rotations` | `revocation_ms.p99` | **159** | 150, 25 |
+| | Unaffected traffic, `latency_ms.p99` | **222** | 100, 25 |
+
+At `d8c03a75`, on a noisy machine, `zoweave-bench latency` had a `handler_latency_ms` of 12 at p50 and 53 at p99. The roofline was 1.4, and the p99 of NATS 29.
