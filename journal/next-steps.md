@@ -5,7 +5,8 @@
 ## Unfixed bugs
 
 The README's [known issues](../README.md#known-issues) rank them, and each [bug's file](bugs/README.md) says what a fix needs, or why none exists.
-[7.12](bugs/7.12-failures-on-a-starved-machine.md) was never reproduced, and so has no test.
+[7.12](bugs/7.12-failures-on-a-starved-machine.md) was never reproduced, so its test has never failed.
+[4.13](bugs/4.13-memory-snapshot.md) has no test, and that of [2.12](bugs/2.12-fast-clock-runs-twice.md) needs a build of 0.2.
 
 ## Failing seeds
 
@@ -29,9 +30,25 @@ In seed 308203216 (P3), the node, the primary and the backup were all restored t
 | A plain message can fail as `restored` after a clock was days ahead. | The design lacked this limit ([2.12](bugs/2.12-fast-clock-runs-twice.md)). |
 | Under a requester's fast clock, a task can end late at its worker. | The delay is the time that the request waited for its claim ([5.15](bugs/5.15-late-outcomes-and-deadlines.md)). |
 
+## Leads
+
+Independent models read these in the code, or saw them once. None has a test.
+
+| Area | Lead |
+|---|---|
+| Keys | A restart drops a pending routine rotation, move or retirement. A forced move by a copy that cannot reach the primary is protected only by a delay of 2 s. An old key's login at a hub that was removed and added again is untested. |
+| Groups | The fix of 15.3 lets five hubs miss a rotation that only cosigners store ([4.6](bugs/4.6-old-federation-file.md)). After `PrepareMove`, broadcast shares may be charged to a placeholder invitation. A restored backup, a restarted primary and a crashed node together lose the entry. |
+| Access | `restore --empty` forgets former access keys. On a full disk, `token --create` left a file that broke `--list`. |
+| Messages | A corrupt inbox payload is reported as `rejected`. An old worker may be able to answer a reused task id. A rejected predecessor may block its stream after a restore. A revoked, offline worker's update stays in `unread_count`. |
+| Relay | Permanently refused mail may block a hub's removal. One unverifiable sender's full queue may block others. |
+| Federation | `remove-hub` names the wrong hub to start while a hub without nodes is down. A move during a failover got 503 with an empty reason. Rate-limited requests for versions may be repeated only on a new link. |
+| Clients | Rust text that escapes to over 33 MiB; reused A2A task ids; over 50 late MCP replies; deeply nested card details. |
+| Checks | The simulator excuses a lost entry whenever a hub of the view has left the group, even a running one. The audit does not check that an awaited session log is the backup's, and never runs `agent recover --lost-rotations`. `inbox_drains_after_an_outage_of_the_consumer` passes with 27 KB to spare. |
+
 ## Other misses
 
-These figures are from 0.2.
+With [the cost of the fixes](cost-of-the-fixes.md), unaffected traffic misses its p99 of 100 ms in `hub-outage`.
+The figures below are from 0.2.
 
 | Miss | What we know | Next step |
 |---|---|---|
