@@ -27,8 +27,10 @@ pub(crate) struct FederationUpdates {
 
 impl FederationUpdates {
     pub fn start(context: &mut Context) -> Self {
+        let mut updater = FederationUpdater::default();
+        updater.complete_archive(&context.io.store, &context.config.archived_federations);
         Self {
-            updater: FederationUpdater::default(),
+            updater,
             history: FederationHistory::load(
                 &mut context.io.store,
                 &context.config.archived_federations,
@@ -96,8 +98,10 @@ impl FederationUpdates {
             }
             FederationFrame::Report(_) => context.reject_frame(link, "Federation"),
             FederationFrame::File(file) if self.history.is_missing(file.version) => {
-                if get_peer_kind(context, link) == Some(PeerKind::Hub) {
-                    self.history.add_version(context.io, link, &file);
+                if get_peer_kind(context, link) == Some(PeerKind::Hub)
+                    && self.history.add_version(context.io, link, &file)
+                {
+                    self.updater.schedule_archiving(file.version);
                 }
             }
             frame => self.pass_to_updater(context, link, frame),

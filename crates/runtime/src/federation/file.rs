@@ -1,5 +1,5 @@
 //! Writes each applied version to `federation_file`, so that it survives the loss of the store.
-//! A hub also keeps the replaced versions, in a directory beside that file.
+//! A hub also keeps all earlier versions, in a directory beside that file.
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -30,16 +30,20 @@ pub fn spawn_file_updates<F: Future<Output = Option<Federation>> + Send>(
                 tokio::time::sleep(RETRY_DELAY).await;
                 continue;
             };
+            if latest.version() < known_version {
+                let path = path.clone();
+                let write = spawn_blocking(move || archive_version(&path, &latest));
+                write.await.expect("archiving a version does not panic");
+                continue;
+            }
             known_version = latest.version();
             if own_hub.is_some_and(|hub| latest.get_hub(hub).is_none()) {
                 continue;
             }
             let (path, previous) = (path.clone(), saved.clone());
             let write = spawn_blocking(move || {
-                if own_hub.is_some()
-                    && let Err(error) = archive_version(&path, &previous)
-                {
-                    tracing::warn!(%error, "cannot archive the replaced federation version");
+                if own_hub.is_some() {
+                    archive_version(&path, &previous);
                 }
                 replace_version(&path, &previous, latest)
             });
@@ -60,11 +64,14 @@ pub fn load_archived_versions(path: &Path) -> Vec<Federation> {
     versions
 }
 
-fn archive_version(path: &Path, federation: &Federation) -> std::io::Result<()> {
+fn archive_version(path: &Path, federation: &Federation) {
     let directory = get_archive_directory(path);
-    files::create_private_directory(&directory)?;
     let path = directory.join(format!("{}.json", federation.version()));
-    files::replace_file(&path, &federation.file().to_json())
+    if let Err(error) = files::create_private_directory(&directory)
+        .and_then(|()| files::replace_file(&path, &federation.file().to_json()))
+    {
+        tracing::warn!(%error, version = federation.version(), "cannot archive a federation version");
+    }
 }
 
 fn get_archive_directory(path: &Path) -> PathBuf {

@@ -42,7 +42,8 @@ impl FederationHistory {
     }
 
     /// Stores the missing version `file` from `link`, if maintainers that this hub knows signed it.
-    pub fn add_version<R>(&mut self, io: &mut Io<R>, link: LinkId, file: &FederationFile) {
+    /// Returns whether it was stored.
+    pub fn add_version<R>(&mut self, io: &mut Io<R>, link: LinkId, file: &FederationFile) -> bool {
         let is_authentic = read_version(&io.store, file.version - 1)
             .is_some_and(|previous| is_successor(&previous, file))
             || find_successor(&io.store, file)
@@ -52,6 +53,7 @@ impl FederationHistory {
             self.stored_versions.insert(file.version);
             self.request_neighbors(io, link, file.version);
         }
+        is_authentic
     }
 
     fn request_neighbors<R>(&self, io: &mut Io<R>, link: LinkId, stored_version: u32) {

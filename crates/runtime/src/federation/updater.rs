@@ -1,13 +1,13 @@
 //! Fetches later federation versions from the peers that have announced them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use zoweave_protocol::federation::FederationError;
 use zoweave_protocol::wire::{EarlyFrame, FederationFrame};
 use zoweave_protocol::{Federation, Instant};
 
-use super::versions::{read_version, store_version};
+use super::versions::{list_stored_versions, read_version, store_version};
 use crate::{Io, LinkId, RequestId, Store};
 
 /// After this time another peer is asked. A late reply still counts.
@@ -29,6 +29,8 @@ pub struct FederationUpdater {
     requests: BTreeMap<PeerKind, (LinkId, Instant)>,
     /// The command that waits for a later version than the one it names.
     waiter: Option<(RequestId, u32)>,
+    /// The stored versions that a hub's archive directory lacks, until `waiter` gets them.
+    unarchived_versions: BTreeSet<u32>,
 }
 
 impl FederationUpdater {
@@ -74,7 +76,24 @@ impl FederationUpdater {
         self.requests.retain(|_, (requested_link, _)| *requested_link != link);
     }
 
-    /// Answers `request` with the version after `known_version`, once that is durable.
+    /// Schedules the archiving of each stored version that is not among `archived`.
+    pub fn complete_archive(&mut self, store: &Store, archived: &[Federation]) {
+        self.unarchived_versions = list_stored_versions(store);
+        for file in archived.iter().map(Federation::file) {
+            if read_version(store, file.version)
+                .is_some_and(|stored| stored.compute_digest() == file.compute_digest())
+            {
+                self.unarchived_versions.remove(&file.version);
+            }
+        }
+    }
+
+    pub fn schedule_archiving(&mut self, version: u32) {
+        self.unarchived_versions.insert(version);
+    }
+
+    /// Answers `request` with the version after `known_version`, once that is durable. While there is
+    /// none, it answers with a version before `known_version` that must be archived.
     pub fn wait_for_update(&mut self, request: RequestId, known_version: u32) {
         self.waiter = Some((request, known_version));
     }
@@ -87,6 +106,13 @@ impl FederationUpdater {
             let next = read_version(&io.store, known_version + 1);
             let next = next.and_then(|file| Federation::new(file).ok());
             io.reply(request, next.unwrap_or_else(|| federation.clone()).into());
+        }
+        if let Some((request, known_version)) = self.waiter
+            && let Some(earlier) = (self.unarchived_versions.extract_if(..known_version, |_| true))
+                .find_map(|version| Federation::new(read_version(&io.store, version)?).ok())
+        {
+            self.waiter = None;
+            io.reply(request, earlier.into());
         }
         self.sources.retain(|_, (_, version)| *version > own_version);
         for kind in [PeerKind::Hub, PeerKind::Node] {
