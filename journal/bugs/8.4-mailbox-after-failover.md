@@ -20,7 +20,8 @@ had no age.
 ## Fix
 
 The page uses the primary. Of two copies with equal headers, the one from the sender's hub replaces the forwarded one, and a
-forwarded one that comes second is dropped. A forwarded transfer has `mailbox_age_ms`. Copies under different keys, or from a
+forwarded one that comes second is dropped. Since [17.1](17.1-home-hub-drops-newer-copy.md), both apply only to an older forwarded copy.
+A forwarded transfer has `age.mailbox_ms`. Copies under different keys, or from a
 sender that has failed over too, remain separate envelopes.
 
 ## Tests

@@ -16,4 +16,5 @@ pub const MIGRATIONS: &[Migration] = &[
     crate::witness::SIGNED_COUNTER_MIGRATION,
     crate::directory::CARD_WORD_MIGRATION,
     crate::witness::REGISTRATION_MIGRATION,
+    crate::relay::migrations::ADD_COPY_TIMESTAMPS,
 ];

@@ -22,7 +22,8 @@ pub(super) type Position = u64;
 pub(super) const ENVELOPE_COST: Cost = Cost::of_rows(16);
 
 const ENVELOPES: Table<Position, Envelope> = Table::new(table_ids::RELAY_ENVELOPES);
-const QUEUES: Table<(QueueId, Position), EnvelopeSummary> = Table::new(table_ids::RELAY_QUEUES);
+pub(super) const QUEUES: Table<(QueueId, Position), EnvelopeSummary> =
+    Table::new(table_ids::RELAY_QUEUES);
 /// Finds the queued copy of an envelope.
 const COPIES: Table<[u8; 16], (QueueId, Position)> = Table::new(table_ids::RELAY_COPIES);
 const EXPIRIES: Table<(Timestamp, Position), QueueId> = Table::new(table_ids::RELAY_EXPIRIES);
@@ -44,6 +45,8 @@ pub(super) struct EnvelopeSummary {
     pub queue_tag: QueueTag,
     /// When the first copy was stored. Absent for an envelope of store format 1.
     pub stored_at: Option<Timestamp>,
+    /// When any hub first stored this copy, by this hub's clock. Absent like `stored_at`.
+    pub copy_stored_at: Option<Timestamp>,
 }
 
 pub(super) struct StoredCopy {
@@ -75,6 +78,7 @@ impl EnvelopeSummary {
             guest_group: [header.recipient_hub, header.sender_hub].into_iter().find(is_guest),
             queue_tag,
             stored_at: Some(context.io.now.wall),
+            copy_stored_at: Some(context.io.now.wall),
         }
     }
 

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use zoweave_protocol::EnvelopeHeader;
 use zoweave_protocol::limits::TARGET_BATCH_BYTES;
-use zoweave_protocol::wire::relay::{Redirect, Refusal, RelayFrame, Transfer, TransferAnswer};
+use zoweave_protocol::wire::relay::{
+    EnvelopeAge, Redirect, Refusal, RelayFrame, Transfer, TransferAnswer,
+};
 use zoweave_protocol::wire::{EarlyFrame, Lane};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::{Cost, Job};
@@ -192,10 +194,12 @@ impl Relay {
             let redirect = is_redirected.then_some(Redirect { sender_hub, recipient_hub });
             let was_in_mailbox = matches!(queue.destination, Destination::Peer(_))
                 && (recipient_hub == context.hub_id || summary.guest_group == Some(recipient_hub));
-            let mailbox_age_ms = (summary.stored_at.filter(|_| was_in_mailbox))
-                .map(|stored_at| context.io.now.wall.duration_since(stored_at).as_millis() as u64);
-            let transfer =
-                Transfer { queue_tag, redirect, mailbox_age_ms, ..Transfer::new(0, envelope) };
+            let compute_age_ms = |time| context.io.now.wall.duration_since(time).as_millis() as u64;
+            let age = matches!(queue.destination, Destination::Peer(_)).then(|| EnvelopeAge {
+                copy_ms: summary.copy_stored_at.map_or(u64::MAX, compute_age_ms),
+                mailbox_ms: was_in_mailbox.then(|| summary.stored_at.map_or(0, compute_age_ms)),
+            });
+            let transfer = Transfer { queue_tag, redirect, age, ..Transfer::new(0, envelope) };
             self.prepare_delivery(context, routes, link, &transfer.build_routing_header());
             self.transmitter.send_stored(
                 context.io.now.monotonic,

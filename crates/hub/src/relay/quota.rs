@@ -251,6 +251,7 @@ mod tests {
                 guest_group: None,
                 queue_tag: 0,
                 stored_at: None,
+                copy_stored_at: None,
             };
             check_admission(&store, &Quotas::default(), Destination::Mailbox(agent), &summary)?;
             charge_envelope(&mut store, Destination::Mailbox(agent), &summary);

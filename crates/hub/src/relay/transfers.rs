@@ -242,7 +242,7 @@ impl Relay {
     ) -> Result<(), Refusal> {
         let (store, mut position) = (&context.io.store, arrival.position);
         let is_untransmitted = matches!(progress, Progress::Received(_));
-        let Transfer { ref envelope, queue_tag, mailbox_age_ms, .. } = arrival.transfer;
+        let Transfer { ref envelope, queue_tag, age, .. } = arrival.transfer;
         let mut summary = EnvelopeSummary::new(
             context,
             (arrival.link, arrival.role),
@@ -250,15 +250,23 @@ impl Relay {
             envelope.size_bytes(),
             queue_tag,
         );
-        let mailbox_age = (mailbox_age_ms.filter(|_| arrival.role != LinkRole::Node))
-            .map(|age_ms| Duration::from_millis(age_ms).min(MAX_MESSAGE_TTL));
-        summary.stored_at = Some(context.io.now.wall - mailbox_age.unwrap_or_default());
+        let age = age.filter(|_| arrival.role != LinkRole::Node).unwrap_or_default();
+        let now = context.io.now;
+        let subtract_age = |age_ms| now.wall - Duration::from_millis(age_ms).min(MAX_MESSAGE_TTL);
+        summary.stored_at = Some(subtract_age(age.mailbox_ms.unwrap_or_default()));
+        summary.copy_stored_at =
+            Some(subtract_age(age.copy_ms) - now.monotonic.duration_since(arrival.received_at));
+        // Copies with equal headers can differ, as a withdrawal does from its message, and a failover
+        // reorders them.
+        let is_newer = |copy: &StoredCopy| copy.summary.copy_stored_at > summary.copy_stored_at;
+        let was_in_mailbox = age.mailbox_ms.is_some();
         // After a failover, a message arrives from its sender's hub and from the former primary. The
-        // first of these prevails, so that the second can neither replace nor suppress it.
+        // first of these prevails unless it is older. The second can neither replace nor suppress it.
         let is_direct = summary.source_hub == summary.sender_hub;
-        if mailbox_age.is_some()
+        if was_in_mailbox
             && !is_direct
-            && find_equal_copy(store, &summary, envelope, summary.sender_hub).is_some()
+            && find_equal_copy(store, &summary, envelope, summary.sender_hub)
+                .is_some_and(|copy| is_newer(&copy))
         {
             return Ok(());
         }
@@ -267,10 +275,10 @@ impl Relay {
                 .filter(|_| is_direct && matches!(queue.destination, Destination::Mailbox(_)))?;
             (group.members().filter(|member| *member != summary.source_hub))
                 .find_map(|member| find_equal_copy(store, &summary, envelope, member))
-                .filter(|copy| copy.position < position)
+                .filter(|copy| copy.position < position && !is_newer(copy))
         });
         if let Some(copy) = &copy {
-            if copy.position > position {
+            if copy.position > position || (was_in_mailbox && is_newer(copy)) {
                 return Ok(());
             }
             summary.stored_at = summary.stored_at.min(copy.summary.stored_at);

@@ -106,9 +106,18 @@ pub struct Transfer {
     pub ack_delay_ms: u16,
     /// Present once a former home hub of the recipient has forwarded the envelope.
     pub redirect: Option<Redirect>,
-    /// From a former primary: how long ago it stored the envelope in the mailbox.
-    pub mailbox_age_ms: Option<u64>,
+    /// Present if a hub forwards a stored envelope to another hub.
+    pub age: Option<EnvelopeAge>,
     pub envelope: Envelope,
+}
+
+/// Durations, so that the clocks of the two hubs need not agree.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EnvelopeAge {
+    /// The time since a hub first stored this copy. It orders copies that took different paths.
+    pub copy_ms: u64,
+    /// From a former primary: the time since the first copy was stored in a mailbox.
+    pub mailbox_ms: Option<u64>,
 }
 
 /// Replaces a signed header's hubs for routing, admission and quotas.
@@ -122,7 +131,7 @@ pub struct Redirect {
 impl Transfer {
     /// Returns a transfer for the unnamed queue that asks for a prompt answer.
     pub fn new(tag: u64, envelope: Envelope) -> Self {
-        Self { tag, queue_tag: 0, ack_delay_ms: 0, redirect: None, mailbox_age_ms: None, envelope }
+        Self { tag, queue_tag: 0, ack_delay_ms: 0, redirect: None, age: None, envelope }
     }
 
     /// Returns the envelope's header, with the hubs of `redirect` if that is present.
