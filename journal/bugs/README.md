@@ -206,3 +206,6 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [16.3](16.3-a2a-probe-cuts-live-streams.md) `a2a expose` cuts the streams of live clients while a call waits for a slot
 - [16.5](16.5-a2a-mixed-releases.md) A 0.3 `connect` reports the streamed tasks of a 0.2 `expose` as failed
 - [16.7](16.7-lease-thread-starts-late.md) A TypeScript worker loses its first lease if the renewal thread starts late
+- [17.1](17.1-home-hub-drops-newer-copy.md) A home hub drops the former primary's newer copy
+- [17.2](17.2-stale-copy-replaces-newer-copy.md) A returning home hub's stale copy replaces a newer one
+- [17.3](17.3-stored-versions-are-not-archived.md) Earlier and regained federation versions are not archived
