@@ -18,6 +18,9 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [13.9](13.9-rotation-discards-receipts.md) A rotation and a clean stop discard receipts
 - [15.5](15.5-offline-secret-after-group-restore.md) An agent created with an offline secret during a failover does not attach
 - [16.6](16.6-resumed-worker-skips-attempt.md) A task hangs if it returns to a paused worker after another worker's attempt
+- [18.1](18.1-moved-agent-restricts-tokens.md) One agent in `conflict` restricts all named tokens after a restore
+- [18.2](18.2-discovery-removes-new-alias.md) Regaining an agent removes an alias that was added after the restore
+- [18.3](18.3-long-lived-cancellation-undone.md) A restore undoes the cancellation of a 7-day message
 
 ## Partly fixed
 

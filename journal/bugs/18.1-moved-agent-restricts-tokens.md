@@ -1,0 +1,36 @@
+# 18.1 One agent in `conflict` restricts all named tokens after a restore
+
+State: open
+
+## Found by
+
+An independent model that tested the later fixes.
+
+## Symptom
+
+Another node had taken over one agent and moved it. After a restore of the first node from a current backup, a valid named
+token still got `unavailable` for events after 45 s. The other agent was attached, and `/readyz` succeeded.
+
+## Cause
+
+From reading: since the fix of 13.5, `advance_phase` (`contacts/replication.rs`) retains the node's restore mark until it has
+the access list of the moved agent's hub, for which it has no invitation. Since the fix of 13.8, that mark also restricts
+events, task updates and cancellations.
+
+## Fix
+
+Not attempted yet. Read that list from the hub's cosigners, and report the wait in `/readyz`.
+
+## Tests
+
+Expected to fail. In `tests/regressions/test_restore_side_effects.py`:
+`test_valid_token_works_after_a_restore_with_an_agent_in_conflict`.
+
+## Cost
+
+None so far.
+
+## Remaining
+
+If another node has moved one of a restored node's agents, named tokens cannot read events or update tasks of any agent until
+the node joins that hub.
