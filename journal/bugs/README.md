@@ -212,3 +212,4 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [17.1](17.1-home-hub-drops-newer-copy.md) A home hub drops the former primary's newer copy
 - [17.2](17.2-stale-copy-replaces-newer-copy.md) A returning home hub's stale copy replaces a newer one
 - [17.3](17.3-stored-versions-are-not-archived.md) Earlier and regained federation versions are not archived
+- [19.1](19.1-one-acceptance-releases-refused-backlog.md) One acceptance makes a hub retransmit a whole refused backlog

@@ -165,11 +165,11 @@ impl Relay {
         (link, turn_lane): (LinkId, Lane),
         (queue, start): (QueueId, Position),
     ) -> usize {
-        let was_refused = self.scheduler.was_refused(queue);
-        let limit = if was_refused { 1 } else { MAX_TURN_ENVELOPE_COUNT };
+        let slow_start_limit = self.scheduler.get_slow_start_limit(queue).unwrap_or(usize::MAX);
+        let limit = slow_start_limit.min(MAX_TURN_ENVELOPE_COUNT);
         let rows = self.scheduler.read_queue(&context.io.store, queue, start, limit);
         let (mut has_more, mut end, mut turn_bytes) = (rows.len() == limit, start, 0);
-        let mut lane = turn_lane;
+        let (mut lane, mut envelope_count) = (turn_lane, 0);
         for (position, summary) in rows {
             let size_bytes = summary.size_bytes as usize;
             lane = self.transmitter.select_lane(link, summary.key, size_bytes);
@@ -187,6 +187,7 @@ impl Relay {
                 continue;
             };
             (end, turn_bytes) = (position + 1, turn_bytes + size_bytes);
+            envelope_count += 1;
             context.io.budget.charge(TRANSMISSION, Cost::of_rows(2) + Cost::of_bytes(size_bytes));
             let EnvelopeSummary { sender_hub, recipient_hub, queue_tag, .. } = summary;
             let is_redirected = (sender_hub, recipient_hub)
@@ -210,10 +211,11 @@ impl Relay {
         }
         if end > start {
             self.scheduler.mark_transmitted(queue, end - 1);
+            self.scheduler.consume_slow_start_credit(queue, envelope_count);
         }
         self.scheduler.end_turn(queue, has_more.then_some(end));
-        // The answer to a single envelope wakes its queue.
-        if has_more && !(was_refused && end > start) {
+        // The next answer wakes a queue that has reached `slow_start_limit`.
+        if has_more && envelope_count < slow_start_limit {
             self.scheduler.request_turn((link, lane), queue);
         }
         turn_bytes

@@ -20,6 +20,8 @@ use super::turns::TurnQueue;
 const RETRY_DELAYS: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(2);
 /// Bounds the memory that one sending hub, or one node's link, can take to about 64 MiB.
 const MAX_QUEUE_COUNT: usize = 1 << 19;
+/// Doubles a queue's rate with each round trip of its slow start.
+const ENVELOPES_PER_ACCEPTANCE: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct Scheduler {
@@ -44,8 +46,10 @@ struct Cursor {
     is_woken: bool,
     /// The window in whose `ready` queue this queue is.
     ready_on: Option<(LinkId, Lane)>,
-    /// After a refusal, the queue transmits one envelope at a time until the receiver takes one.
     refusals: Backoff,
+    /// How many envelopes the queue may transmit before a further answer, or `None` outside slow
+    /// start. A refusal resets it to 0, and an acceptance adds [`ENVELOPES_PER_ACCEPTANCE`].
+    slow_start_credit: Option<u32>,
     /// Of the first envelope.
     stored_at: Option<Timestamp>,
     recipient_hub: Option<HubId>,
@@ -190,27 +194,43 @@ impl Scheduler {
             self.get_or_create_cursor(queue);
             self.delay_queue(now, queue);
         } else if let Some(cursor) = self.cursors.get_mut(&queue)
-            && cursor.refusals.failure_count() > 0
+            && let Some(credit) = &mut cursor.slow_start_credit
         {
             if matches!(answer, TransferAnswer::Accepted(_)) {
                 cursor.refusals = Backoff::default();
+                *credit = credit.saturating_add(ENVELOPES_PER_ACCEPTANCE);
+                // A node limits the stream itself, with `Credit::Exhausted` and `GrantCredit`.
+                if matches!(queue.destination, Destination::Mailbox(_)) {
+                    cursor.slow_start_credit = None;
+                }
+            } else {
+                *credit = 0;
             }
             cursor.wake(queue, &mut self.woken);
         }
         !is_kept
     }
 
-    /// Stops the queue for a delay that doubles until the receiver takes an envelope.
+    /// Stops the queue for a delay that doubles until the receiver takes an envelope, and restarts
+    /// its slow start.
     pub fn delay_queue(&mut self, now: Instant, queue: QueueId) {
-        if let Some(cursor) = self.cursors.get_mut(&queue)
-            && !self.retry_timers.contains(&queue)
-        {
+        let Some(cursor) = self.cursors.get_mut(&queue) else { return };
+        cursor.slow_start_credit = Some(0);
+        if !self.retry_timers.contains(&queue) {
             self.retry_timers.set(queue, now + cursor.refusals.record_failure(RETRY_DELAYS));
         }
     }
 
-    pub fn was_refused(&self, queue: QueueId) -> bool {
-        self.cursors.get(&queue).is_some_and(|cursor| cursor.refusals.failure_count() > 0)
+    /// Returns how many envelopes a refused queue may transmit. That is at least one, because the
+    /// envelopes that consumed its credit may have been lost with their link.
+    pub fn get_slow_start_limit(&self, queue: QueueId) -> Option<usize> {
+        Some(self.cursors.get(&queue)?.slow_start_credit?.max(1) as usize)
+    }
+
+    pub fn consume_slow_start_credit(&mut self, queue: QueueId, envelope_count: usize) {
+        if let Some(Cursor { slow_start_credit: Some(credit), .. }) = self.cursors.get_mut(&queue) {
+            *credit = credit.saturating_sub(envelope_count as u32);
+        }
     }
 
     pub fn remove_link(&mut self, link: LinkId) {

@@ -131,6 +131,43 @@ fn stream_at_a_mailbox_quota_sends_no_payload_until_the_mailbox_has_room() {
 }
 
 #[test]
+fn one_acceptance_does_not_release_a_refused_backlog() {
+    const TTL: Duration = Duration::from_secs(30);
+    const BACKLOG_COUNT: usize = 200;
+    let mut simulation = Simulation::new(Options::default());
+    simulation.hub_config_mut(1).quotas = Quotas { mailbox_messages: 10, ..Quotas::default() };
+    simulation.start_stopped_hosts();
+    let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
+    simulation.stop_host(BOB_NODE, StopKind::Graceful);
+    let expiring_request = SendRequest {
+        ttl_ms: Some(TTL.as_millis() as u64),
+        ..SendRequest::new(bob.address.clone(), "expiring")
+    };
+    assert_eq!(send_burst(&mut simulation, &alice, &expiring_request, 1), 1);
+    simulation.run_for(Duration::from_secs(1));
+
+    // The sender's hub stores the backlog before the recipient's hub refuses it.
+    simulation.filter_frames(FrameAction::Hold, |_, receiver, frame| {
+        receiver == BOB_HUB && matches!(frame, Frame::Relay(_))
+    });
+    send_numbered(&mut simulation, &alice, &bob, BACKLOG_COUNT);
+    simulation.run_for(Duration::from_secs(2));
+    simulation.stop_host(ALICE_NODE, StopKind::Kill);
+    simulation.clear_frame_filter();
+    simulation.run_for(Duration::from_secs(10));
+
+    // The expiry frees capacity for one envelope, whose acceptance releases two more.
+    let copies = CopyCounts::start(&mut simulation);
+    simulation.run_for(TTL + simulation.settings().max_clock_skew);
+    assert_eq!(copies.0.borrow().len(), 3, "count of distinct transmitted messages");
+
+    simulation.start_host(BOB_NODE);
+    simulation.run_for(Duration::from_secs(10));
+    assert_eq!(simulation.get_hub_status(1).backlog.total.envelope_count, 0);
+    assert_eq!(list_handled_payloads(&simulation, 1).len(), BACKLOG_COUNT);
+}
+
+#[test]
 fn answers_to_receipts_accompany_later_frames() {
     const MESSAGE_COUNT: usize = 10;
     // Each hop carries the message, its answer and the receipt. Each later message is accompanied by
