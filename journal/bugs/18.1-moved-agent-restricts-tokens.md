@@ -19,7 +19,8 @@ events, task updates and cancellations.
 
 ## Fix
 
-Not attempted yet. Read that list from the hub's cosigners, and report the wait in `/readyz`.
+Not attempted yet. Clearing the mark without that list would bring back 13.5. A fix must read the list from the hub's group, but a
+hub serves it only on a link with an invitation. `/readyz` should also report the wait.
 
 ## Tests
 

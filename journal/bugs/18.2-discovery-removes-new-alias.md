@@ -1,6 +1,6 @@
 # 18.2 Regaining an agent removes an alias that was added after the restore
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -17,17 +17,15 @@ The fix of 13.10: `remove_restored_alias` (`contacts/mod.rs`) does not check tha
 
 ## Fix
 
-Not attempted yet. Remove only aliases that were stored before the restore.
+A new table lists the aliases that were added since the latest restore, and regaining an agent removes none of them. A restore
+empties it. A rollback in place sets no mark, so every start also deletes the rows of the aliases that were checked against a
+complete list of agents. An agent that is first listed after such a check and a restart therefore still displaces the alias.
 
 ## Tests
 
-Expected to fail. In `tests/regressions/test_restore_side_effects.py`:
+In `tests/regressions/test_restore_side_effects.py`:
 `test_alias_that_is_added_after_a_restore_is_retained`.
 
 ## Cost
 
-None so far.
-
-## Remaining
-
-An alias that is added before a restored node regains an agent of that name is removed, so its mail goes to that agent.
+One more row for each added alias, normally until the next start. The table needs no migration.

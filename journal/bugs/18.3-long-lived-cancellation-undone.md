@@ -1,6 +1,6 @@
 # 18.3 A restore undoes the cancellation of a 7-day message
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -20,16 +20,13 @@ recovery.
 
 ## Fix
 
-Not attempted yet. Request a confirmation at the next attach, as `schedule_failure` does for an attached agent.
+Such a failure is stored as an unconfirmed fact without a marker. It advances the state version after each attach until a hub
+confirms that. A restore then causes a recovery, which fails the message with the reason `restored`.
 
 ## Tests
 
-Expected to fail. In `tests/regressions/test_restore_side_effects.py`: `test_cancellation_after_downtime_survives_a_restore`.
+In `tests/regressions/test_restore_side_effects.py`: `test_cancellation_after_downtime_survives_a_restore`.
 
 ## Cost
 
-None so far.
-
-## Remaining
-
-A restore can send a canceled message of about 7 days that was accepted and canceled after downtime, before any hub contact.
+One row and one confirmation for each such failure.

@@ -19,8 +19,6 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [15.5](15.5-offline-secret-after-group-restore.md) An agent created with an offline secret during a failover does not attach
 - [16.6](16.6-resumed-worker-skips-attempt.md) A task hangs if it returns to a paused worker after another worker's attempt
 - [18.1](18.1-moved-agent-restricts-tokens.md) One agent in `conflict` restricts all named tokens after a restore
-- [18.2](18.2-discovery-removes-new-alias.md) Regaining an agent removes an alias that was added after the restore
-- [18.3](18.3-long-lived-cancellation-undone.md) A restore undoes the cancellation of a 7-day message
 
 ## Partly fixed
 
@@ -212,4 +210,6 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [17.1](17.1-home-hub-drops-newer-copy.md) A home hub drops the former primary's newer copy
 - [17.2](17.2-stale-copy-replaces-newer-copy.md) A returning home hub's stale copy replaces a newer one
 - [17.3](17.3-stored-versions-are-not-archived.md) Earlier and regained federation versions are not archived
+- [18.2](18.2-discovery-removes-new-alias.md) Regaining an agent removes an alias that was added after the restore
+- [18.3](18.3-long-lived-cancellation-undone.md) A restore undoes the cancellation of a 7-day message
 - [19.1](19.1-one-acceptance-releases-refused-backlog.md) One acceptance makes a hub retransmit a whole refused backlog

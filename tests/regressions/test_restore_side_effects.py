@@ -35,9 +35,9 @@ def test_valid_token_works_after_a_restore_with_an_agent_in_conflict(cluster):
 
 
 @pytest.mark.parametrize(
-    "is_partitioned", [False, pytest.param(True, marks=pytest.mark.known_bug("18.2"))]
+    ("is_partitioned", "is_restarted"), [(False, False), (True, False), (True, True)]
 )
-def test_alias_that_is_added_after_a_restore_is_retained(cluster, is_partitioned):
+def test_alias_that_is_added_after_a_restore_is_retained(cluster, is_partitioned, is_restarted):
     node, _, _, bob = start_pair(cluster, has_proxies=True)
     backup = node.create_backup()
     node.create_agent("billing")
@@ -47,13 +47,15 @@ def test_alias_that_is_added_after_a_restore_is_retained(cluster, is_partitioned
     else:
         node.start().wait_for_state("billing", "attached", timeout=90)
     node.start().call_api("/v1/contacts", {"alias": "billing", "address": bob, "replace": True})
+    if is_restarted:
+        node.stop()
+        node.start()
     cluster.unblock_paths()
     node.wait_for_state("billing", "attached", timeout=90)
     aliases = [contact["alias"] for contact in node.call_api("/v1/contacts")["items"]]
     assert_promise(aliases == ["billing"], f"aliases={aliases}")
 
 
-@pytest.mark.known_bug("18.3")
 def test_cancellation_after_downtime_survives_a_restore(cluster):
     node, peer, _, bob = start_pair(cluster, has_proxies=True, clock_offset_file="clock-offset")
     # The downtime exceeds max_clock_skew, and all clocks agree.

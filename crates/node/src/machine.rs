@@ -87,6 +87,7 @@ impl Machine for Node {
 
 impl Components {
     fn start(context: &mut Context) -> Self {
+        crate::contacts::prune_recent_aliases(&mut context.io.store);
         let mut links = Links::default();
         let mut identity = Identity::start(context, &mut links);
         let services =

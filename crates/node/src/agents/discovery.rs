@@ -351,6 +351,7 @@ impl Discovery {
         let has_all_agents = self.is_complete() && !lacks_secret;
         if !std::mem::replace(&mut keys.has_all_agents, has_all_agents) && has_all_agents {
             keys.limit_revocation_to_known_agents();
+            contacts::mark_aliases_checked(&mut context.io.store);
             let former_hub_count = keys.secrets.default_hubs().len() - 1;
             if former_hub_count > 0 {
                 context.io.store.put(&SEARCHED_HUB_COUNT, &(), &former_hub_count);

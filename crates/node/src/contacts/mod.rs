@@ -10,7 +10,8 @@ use zoweave_client::types::{
     AccessRule, AddContactRequest, Address, ApiError, Contact, ErrorCode, ListQuery, Page,
 };
 use zoweave_protocol::{AgentId, HubId, Name};
-use zoweave_runtime::{RequestId, Table};
+use zoweave_runtime::store::RestoreMark;
+use zoweave_runtime::{RequestId, Store, Table};
 
 pub(crate) use self::access::AccessRules;
 pub(crate) use self::replication::{AccessReplication, check_token};
@@ -23,6 +24,10 @@ use crate::{Context, Event, Reply, pins, table_ids};
 type Destination = (AgentId, Option<HubId>);
 
 const ALIASES: Table<Name, Destination> = Table::new(table_ids::ALIASES);
+/// The aliases that no restore has returned, and whether the node has had all its agents since
+/// each was added.
+const RECENT_ALIASES: Table<Name, bool> = Table::new(table_ids::RECENT_ALIASES);
+const RESTORE_MARK: RestoreMark = RestoreMark::new("aliases");
 
 /// Returns the identifier that `address` names, and its routing hint.
 pub fn resolve_address(
@@ -56,9 +61,32 @@ pub fn resolve_address(
     }
 }
 
+/// Must run at each start. A rollback in place sets no mark, so the row of an alias that was checked
+/// against all agents is deleted in any case.
+pub(crate) fn prune_recent_aliases(store: &mut Store) {
+    let is_restored = RESTORE_MARK.is_set(store);
+    for (alias, is_checked) in store.scan(&RECENT_ALIASES, .., usize::MAX) {
+        if is_restored || is_checked {
+            store.delete(&RECENT_ALIASES, &alias);
+        }
+    }
+    RESTORE_MARK.clear(store);
+}
+
+/// Records that the hubs have listed all agents of the node.
+pub(crate) fn mark_aliases_checked(store: &mut Store) {
+    for (alias, is_checked) in store.scan(&RECENT_ALIASES, .., usize::MAX) {
+        if !is_checked {
+            store.put(&RECENT_ALIASES, &alias, &true);
+        }
+    }
+}
+
 /// The node has regained the agent `name`, whose creation shows that such an alias had been removed.
 pub(crate) fn remove_restored_alias(context: &mut Context, name: Name) {
-    if let Ok(Contact { alias, id, .. }) = remove_contact(context, name) {
+    if !context.io.store.contains(&RECENT_ALIASES, &name)
+        && let Ok(Contact { alias, id, .. }) = remove_contact(context, name)
+    {
         tracing::warn!(%alias, %id, "removed a restored alias, since a later agent has its name");
     }
 }
@@ -107,6 +135,7 @@ fn add_contact(
         return Err(ApiError::new(ErrorCode::AlreadyExists, message));
     }
     context.io.store.put(&ALIASES, &alias, &destination);
+    context.io.store.put(&RECENT_ALIASES, &alias, &identity.has_all_agents());
     Ok(describe_contact(context, alias, destination))
 }
 
@@ -118,6 +147,7 @@ fn remove_contact(context: &mut Context, alias: Name) -> Result<Contact, ApiErro
         ));
     };
     context.io.store.delete(&ALIASES, &alias);
+    context.io.store.delete(&RECENT_ALIASES, &alias);
     Ok(describe_contact(context, alias, destination))
 }
 

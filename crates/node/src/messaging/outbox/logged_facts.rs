@@ -26,7 +26,8 @@ pub type FactKey = (AgentId, Timestamp, MessageId);
 /// message's outcome.
 const LOGGED_FACTS: Table<FactKey, ([u8; 16], Option<FailureReason>)> =
     Table::new(table_ids::OUTBOX_LOGGED_FACTS);
-/// The failures and verified expiries in [`LOGGED_FACTS`] that no hub has confirmed.
+/// The failures and verified expiries that no hub has confirmed. One without a row in
+/// [`LOGGED_FACTS`] is not reported, and only advances the state version.
 const UNCONFIRMED_FACTS: Table<FactKey, [u8; 16]> = Table::new(table_ids::OUTBOX_UNCONFIRMED_FACTS);
 /// The expiry of the agent's latest [`Fact::UnloggedTasks`].
 const UNLOGGED_TASKS: Table<AgentId, Timestamp> = Table::new(table_ids::OUTBOX_UNLOGGED_TASKS);
@@ -119,10 +120,19 @@ impl FactReports {
         message: &PendingMessage,
         failure: Failure,
     ) {
-        // A recovery fails these messages anyway, and hubs would keep such an expiry for too long.
-        if message.task.is_none() && !may_have_lowered_expiry(services, key, message) {
-            let fact = Fact::Failed(key.1, message.send.map(|send| send.id), failure);
-            self.log_fact(services, (key.0, message.expires_at, key.1), fact);
+        // A recovery fails a task's messages anyway.
+        if message.task.is_some() {
+            return;
+        }
+        let fact = Fact::Failed(key.1, message.send.map(|send| send.id), failure);
+        let fact_key = (key.0, message.expires_at, key.1);
+        if may_have_lowered_expiry(services, key, message) {
+            // Hubs would keep this expiry for too long. A recovery fails the message, so a later
+            // state version suffices: it makes a restore cause that recovery.
+            let digest = compute_digest(services, key.0, &fact);
+            self.add_unconfirmed_fact(services, fact_key, digest);
+        } else {
+            self.log_fact(services, fact_key, fact);
         }
     }
 
@@ -201,6 +211,10 @@ impl FactReports {
 
     fn log_fact(&mut self, services: &mut Services, key: FactKey, fact: Fact) {
         let digest = store_fact(services, key, fact);
+        self.add_unconfirmed_fact(services, key, digest);
+    }
+
+    fn add_unconfirmed_fact(&mut self, services: &mut Services, key: FactKey, digest: [u8; 16]) {
         services.store_mut().put(&UNCONFIRMED_FACTS, &key, &digest);
         self.report_unconfirmed_fact(services, key, digest);
     }
@@ -218,7 +232,10 @@ impl FactReports {
     fn report_unconfirmed_fact(&mut self, services: &mut Services, key: FactKey, digest: [u8; 16]) {
         if services.is_attached(key.0) {
             let (version, keys) = self.unconfirmed.entry(key.0).or_default();
-            *version = report_fact(services, key, digest);
+            *version = match services.store().contains(&LOGGED_FACTS, &key) {
+                true => report_fact(services, key, digest),
+                false => services.identity.request_confirmation(services.context, key.0),
+            };
             keys.push(key);
         }
     }
