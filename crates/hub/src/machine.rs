@@ -65,6 +65,7 @@ impl Machine for Hub {
 
     fn flush(&mut self, io: &mut Io<Reply>) {
         let context = &mut self.shared.create_context(io);
+        context.limits.end_step();
         context.handle_link_timeouts();
         self.components.dispatch_events(context);
         loop {
@@ -131,7 +132,9 @@ impl Components {
             }
             Input::LinkStatus { link, status } => context.handle_link_status(link, status),
             Input::Frame { link, .. } if context.links.get_role(link).is_none() => {}
-            Input::Frame { link, frame } => self.handle_frame(context, link, frame),
+            Input::Frame { link, frame } => {
+                context.limit_replies(link, |context| self.handle_frame(context, link, frame))
+            }
             Input::Command { request, command } => self.handle_command(context, request, command),
             Input::CommandCancelled { .. } => {}
             Input::Stop => context.emit(Event::StopRequested),

@@ -138,6 +138,13 @@ pub enum Liveness {
     Passive,
 }
 
+/// Valid only within the step that obtained it.
+#[derive(Debug, Clone, Copy)]
+pub struct OutputPosition {
+    early_count: usize,
+    durable_count: usize,
+}
+
 /// Everything that a machine can observe or affect.
 ///
 /// Outputs that name a closed link or a finished request are ignored.
@@ -258,6 +265,25 @@ impl<R> Io<R> {
     /// Replies at the end of this step, so `reply` can describe state that a crash will lose.
     pub fn reply_early(&mut self, request: RequestId, reply: R) {
         self.early_outputs.push(Output::Reply { request, reply });
+    }
+
+    /// Returns the current end of this step's outputs, for [`Io::measure_frames_since`].
+    pub fn get_output_position(&self) -> OutputPosition {
+        OutputPosition {
+            early_count: self.early_outputs.len(),
+            durable_count: self.durable_outputs.len(),
+        }
+    }
+
+    /// Returns the encoded size of the frames that this step has sent after `position`.
+    pub fn measure_frames_since(&self, position: OutputPosition) -> usize {
+        let outputs = (self.early_outputs[position.early_count..].iter())
+            .chain(&self.durable_outputs[position.durable_count..]);
+        let sizes = outputs.map(|output| match output {
+            Output::Send { frame, .. } => zoweave_protocol::codec::compute_encoded_size(frame),
+            _ => 0,
+        });
+        sizes.sum()
     }
 
     /// Returns `N` bytes from `rng`, for identifiers and key seeds.
