@@ -61,9 +61,7 @@ def test_unverified_token_reads_no_task_and_cancels_no_message(cluster):
     assert node.send_request(task_path, token=token)[0] == 401
 
 
-@pytest.mark.parametrize(
-    "is_in_place", [False, pytest.param(True, marks=pytest.mark.known_bug("13.6"))]
-)
+@pytest.mark.parametrize("is_in_place", [False, True])
 def test_block_from_a_failover_survives_a_restore(cluster, is_in_place):
     node, peer, alice, _ = start_pair(cluster, has_proxies=True)
     home, _ = cluster.get_view_hubs(cluster.hubs[0])
@@ -98,9 +96,7 @@ def test_revoked_secret_displaces_no_agent(cluster):
     assert node.start().wait_for_state("carol", "attached")["address"] == expected_address
 
 
-@pytest.mark.parametrize(
-    "has_moved_back", [False, pytest.param(True, marks=pytest.mark.known_bug("13.4"))]
-)
+@pytest.mark.parametrize("has_moved_back", [False, True])
 def test_directory_from_before_a_move_creates_no_second_identity(cluster, has_moved_back):
     node, *_ = start_pair(cluster)
     snapshot = snapshot_directory(node)
@@ -120,9 +116,7 @@ def test_directory_from_before_a_move_creates_no_second_identity(cluster, has_mo
     node.wait_until_ready()
 
 
-@pytest.mark.parametrize(
-    "is_in_place", [False, pytest.param(True, marks=pytest.mark.known_bug("13.5"))]
-)
+@pytest.mark.parametrize("is_in_place", [False, True])
 def test_directory_from_before_a_move_revives_no_token(cluster, is_in_place):
     hubs = cluster.start_hubs(4)
     node = cluster.start_node("node", hubs[0])
@@ -144,6 +138,14 @@ def test_directory_from_before_a_move_revives_no_token(cluster, is_in_place):
     time.sleep(1)
     status, _ = node.send_request("/v1/inbox/dead-letters", token=token)
     assert_promise(status in (401, 503), f"status={status}")
+    body = {"to": "alice", "payload": {"text": "revoked"}}
+    assert node.send_request("/v1/agents/alice/messages", body, token=token)[0] == 503
+    assert hubs[1].name in node.call_api("/v1/status")["wait_reason"]
+
+    node.stop()
+    node.write_configuration(hubs)
+    node.start().wait_until_ready()
+    assert node.send_request("/v1/inbox/dead-letters", token=token)[0] == 401
 
 
 def test_restored_alias_shadows_no_regained_agent(cluster):

@@ -158,7 +158,9 @@ impl Components {
             Frame::Tunnel(frame) => context.handle_tunnel_frame(link, frame),
             Frame::Error(error) => context.handle_link_error(link, error),
             Frame::DuplicateHub(report) => self.duplicates.handle_report(context, link, report),
-            Frame::Access(frame) => crate::access_lists::handle_frame(context, link, frame),
+            Frame::Access(frame) => {
+                crate::access_lists::handle_frame(context, &mut self.lookup.limiter, link, frame)
+            }
             Frame::Group(frame) => {
                 self.duplicates.record_group_frame(link);
                 self.witness.handle_frame(context, link, frame);

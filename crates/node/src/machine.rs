@@ -118,6 +118,7 @@ impl Components {
                 self.links.handle_link_closed(context, link, reason, is_refused);
                 self.identity.handle_link_closed(context, link);
                 self.agents.discovery.handle_link_closed(context, link);
+                self.access.handle_link_closed(context, link);
             }
             Input::Frame { link, frame } => self.handle_frame(context, link, frame),
             Input::Command { request, command } => self.handle_command(context, request, command),

@@ -3,7 +3,7 @@
 //! Each change is in the store, in the journal and at the node's hubs. Whichever has the latest
 //! revision supplies it to the others. docs/protocol/access-lists.md specifies the frames.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
@@ -11,12 +11,13 @@ use zoweave_client::types::{AccessRule, Address, ApiError, ErrorCode, Submission
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::access::{AccessFrame, AccessKey};
 use zoweave_protocol::wire::{EarlyFrame, split_into_batches};
-use zoweave_protocol::{AlertKind, Digest, Instant};
+use zoweave_protocol::{AlertKind, Digest, HubId, Instant};
 use zoweave_runtime::machine::WorkerTask;
 use zoweave_runtime::store::RestoreMark;
-use zoweave_runtime::{LinkId, RequestId, Table};
+use zoweave_runtime::{LinkId, RequestId, Store, Table};
 
 use super::access::format_selector;
+use super::foreign_lists::ForeignLists;
 use super::unverified_sends;
 use crate::access_journal::{AccessChange, AccessEntry};
 use crate::command::{
@@ -37,18 +38,20 @@ const FORMER_KEYS: Table<(), Vec<AccessKey>> = Table::new(table_ids::FORMER_ACCE
 const MAX_FORMER_KEY_COUNT: usize = 8;
 /// Set until a restored node has merged the lists of its agents' groups.
 const RESTORE_MARK: RestoreMark = RestoreMark::new("access list");
+/// The row has the effect of [`RESTORE_MARK`], for a restore that only a hub has revealed.
+const DETECTED_ROLLBACK: Table<(), ()> = Table::new(table_ids::DETECTED_ACCESS_ROLLBACK);
 const JOURNAL_RETRY_DELAY: Duration = Duration::from_secs(2);
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// How long after the serving hub a standby hub may return a revocation that only it has.
 const STANDBY_ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long after the serving hub's answer a restored node waits for the other members of its groups.
+/// How long after the serving hub's answer the node waits for the other members of its groups.
 const MEMBER_ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default, Clone, Copy, PartialEq, Eq)]
 enum Phase {
     #[default]
     AwaitingPrimary,
-    /// After a restore. The primary lacks the changes that were made while another member served.
+    /// The primary lacks the changes that were made while another member served.
     AwaitingMembers {
         deadline: Instant,
     },
@@ -57,8 +60,8 @@ enum Phase {
     AwaitingStandbys {
         deadline: Instant,
     },
-    /// An agent of a restored node has moved to a group that the node cannot join.
-    AwaitingInvitation,
+    /// A group that a restored node may have joined since its backup has not returned its list.
+    AwaitingForeignGroup,
     Complete,
 }
 
@@ -68,6 +71,12 @@ pub(crate) struct AccessReplication {
     former_keys: Vec<AccessKey>,
     /// By link and list.
     hub_copies: BTreeMap<(LinkId, Digest), HubCopy>,
+    foreign_lists: ForeignLists,
+    /// The hubs of [`AccessChange::JoinedHub`] entries that are yet to be compared with the invitations.
+    listed_hubs: Vec<HubId>,
+    /// The lengths of `Keys::foreign_hubs` and of the invitations at the last flush.
+    foreign_hub_count: usize,
+    invitation_count: usize,
     phase: Phase,
     /// This many of the node's first agents no longer keep [`RESTORE_MARK`] set.
     checked_agent_count: usize,
@@ -103,8 +112,13 @@ impl AccessReplication {
         let mut replication = Self {
             key: context.io.store.get(&KEY, &()),
             former_keys: context.io.store.get(&FORMER_KEYS, &()).unwrap_or_default(),
+            foreign_hub_count: identity.keys.foreign_hubs.len(),
             ..Self::default()
         };
+        if is_restored(&context.io.store) {
+            let rows = context.io.store.scan(&ENTRIES, .., usize::MAX);
+            replication.listed_hubs.extend(rows.iter().filter_map(|row| get_joined_hub(&row.1)));
+        }
         let journal = context.config.access_journal.exchange_entries(&[]).unwrap_or_else(|error| {
             tracing::error!(%error, "only the store and the hubs supply access rules and revocations");
             replication.journal_retry_at = Some(context.io.now.monotonic + JOURNAL_RETRY_DELAY);
@@ -124,6 +138,7 @@ impl AccessReplication {
         let entries = journal.into_iter().chain(rules).collect();
         replication.merge_entries(context, identity, entries);
         replication.next_exchange.entries = list_later_entries(context, &revisions);
+        replication.next_exchange.entries.retain(is_journaled);
         replication
     }
 
@@ -159,6 +174,12 @@ impl AccessReplication {
                 copy.retry_at.get_or_insert(context.io.now.monotonic + WRITE_RETRY_DELAY);
             }
         }
+        if let (AccessFrame::Page { entries, next }, Some(key)) = (&frame, &self.key)
+            && self.foreign_lists.record_page(context, link, key.derive_list_id(), *next)
+        {
+            let entries = entries.iter().filter_map(|sealed| key.open_entry(sealed)).collect();
+            return self.merge_hub_entries(context, identity, entries);
+        }
         let AccessFrame::Entries { list, entries, is_last } = frame else { return };
         let Some(copy) = self.hub_copies.get_mut(&(link, list)) else { return };
         let entries: Vec<AccessEntry> =
@@ -169,9 +190,21 @@ impl AccessReplication {
             let later_entries = list_later_entries(context, &std::mem::take(&mut copy.revisions));
             send_entries(context, &copy.key, link, &later_entries);
         }
-        if !copy.is_trusted {
-            return;
+        if copy.is_trusted {
+            self.merge_hub_entries(context, identity, entries);
         }
+    }
+
+    pub fn handle_link_closed(&mut self, context: &Context, link: LinkId) {
+        self.foreign_lists.handle_link_closed(link, context.io.now.monotonic);
+    }
+
+    fn merge_hub_entries(
+        &mut self,
+        context: &mut Context,
+        identity: &Identity,
+        entries: Vec<AccessEntry>,
+    ) {
         for entry in &entries {
             // The stored revocation may be a repetition, which followed the sends.
             if let AccessChange::RevokedToken(digest) = entry.change
@@ -181,7 +214,9 @@ impl AccessReplication {
                 unverified_sends::revoke_sends(context, digest);
             }
         }
-        let lost_entries = self.merge_entries(context, identity, entries);
+        let mut lost_entries = self.merge_entries(context, identity, entries);
+        self.listed_hubs.extend(lost_entries.iter().filter_map(get_joined_hub));
+        lost_entries.retain(is_journaled);
         if !lost_entries.is_empty() {
             context.raise_alert(AlertKind::Restored, None, describe_loss(&lost_entries));
             self.next_exchange.entries.extend(lost_entries);
@@ -196,8 +231,14 @@ impl AccessReplication {
     ) -> Result<Option<Digest>, ApiError> {
         check_token(context, call.token_digest)?;
         if !call.is_default_token
+            && sends_or_consumes(&call.command)
+            && let Some(reason) = explain_access_wait(context)
+        {
+            return Err(ApiError::new(ErrorCode::Unavailable, reason));
+        }
+        if !call.is_default_token
             && needs_verified_token(&call.command)
-            && RESTORE_MARK.is_set(&context.io.store)
+            && is_restored(&context.io.store)
         {
             let message = "the node was restored, and no hub has confirmed yet that the bearer token is not revoked";
             return Err(ApiError::new(ErrorCode::Unavailable, message));
@@ -214,11 +255,12 @@ impl AccessReplication {
             self.update_key(context, identity);
         }
         self.read_hub_copies(context, links);
+        self.record_joined_hubs(context, identity);
+        self.read_foreign_lists(context, links, identity);
         self.finish_exchange(context, identity);
         self.advance_phase(context, links, identity);
         links.needs_all_members =
-            matches!(self.phase, Phase::AwaitingPrimary | Phase::AwaitingMembers { .. })
-                && RESTORE_MARK.is_set(&context.io.store);
+            matches!(self.phase, Phase::AwaitingPrimary | Phase::AwaitingMembers { .. });
         let is_due = match self.journal_retry_at {
             Some(time) => time <= context.io.now.monotonic,
             None => !self.next_exchange.entries.is_empty(),
@@ -242,7 +284,55 @@ impl AccessReplication {
             _ => None,
         };
         let retry_times = self.hub_copies.values().filter_map(|copy| copy.retry_at);
-        retry_times.chain(self.journal_retry_at).chain(deadline).min()
+        retry_times
+            .chain(self.journal_retry_at)
+            .chain(deadline)
+            .chain(self.foreign_lists.next_timeout())
+            .min()
+    }
+
+    /// Lets the groups that a backup knows name the groups that the node has joined since.
+    fn record_joined_hubs(&mut self, context: &mut Context, identity: &Identity) {
+        let invitations = identity.keys.secrets.invitations();
+        if std::mem::replace(&mut self.invitation_count, invitations.len()) == invitations.len() {
+            return;
+        }
+        let hubs = BTreeSet::from_iter(invitations.iter().map(|invitation| invitation.hub));
+        if hubs.len() > 1 {
+            let build_entry =
+                |hub| AccessEntry { revision: 0, change: AccessChange::JoinedHub(hub) };
+            self.merge_entries(context, identity, hubs.into_iter().map(build_entry).collect());
+        }
+    }
+
+    fn read_foreign_lists(
+        &mut self,
+        context: &mut Context,
+        links: &Links,
+        identity: &mut Identity,
+    ) {
+        let lacks_invitation = |hub: &HubId| !links.has_invitation(*hub);
+        let hubs = &mut identity.keys.foreign_hubs;
+        hubs.extend(self.listed_hubs.drain(..).filter(lacks_invitation));
+        // Such a hub also reveals a rollback in place.
+        if std::mem::replace(&mut self.foreign_hub_count, hubs.len()) != hubs.len()
+            && hubs.iter().any(lacks_invitation)
+        {
+            context.io.store.put(&DETECTED_ROLLBACK, &(), &());
+            self.checked_agent_count = 0;
+            if self.phase == Phase::Complete {
+                self.phase = Phase::AwaitingForeignGroup;
+            }
+        }
+        let is_needed = !hubs.is_empty() && is_restored(&context.io.store);
+        let Some(key) = self.key.as_ref().filter(|_| is_needed) else {
+            context.access_rules.awaited_hub = None;
+            return self.foreign_lists.cancel_reads(context);
+        };
+        hubs.iter().for_each(|&hub| self.foreign_lists.add_group(context, hub));
+        self.foreign_lists.flush(context, key.derive_list_id());
+        context.access_rules.awaited_hub = (hubs.iter().copied().filter(lacks_invitation))
+            .find(|&hub| !self.foreign_lists.has_read_group(context, hub));
     }
 
     fn finish_exchange(&mut self, context: &mut Context, identity: &Identity) -> Option<()> {
@@ -278,8 +368,10 @@ impl AccessReplication {
         }
         if let Phase::AwaitingMembers { deadline } = self.phase
             && (deadline <= now
-                || !RESTORE_MARK.is_set(&context.io.store)
-                || links.has_reached_all_members(is_merged))
+// In a failover the home hub is known to be silent, which must not delay a restart.
+|| (!is_restored(&context.io.store) && links.get_acting_primary(identity.keys.secrets.default_hub()).is_some())
+                || (links.has_reached_all_members(is_merged)
+                    && context.access_rules.awaited_hub.is_none()))
         {
             self.phase = Phase::AwaitingJournal;
         }
@@ -295,29 +387,34 @@ impl AccessReplication {
                 false
             }
             Phase::AwaitingStandbys { deadline } => deadline <= now,
-            Phase::AwaitingInvitation => true,
+            Phase::AwaitingForeignGroup => true,
             _ => return,
         };
-        if RESTORE_MARK.is_set(&context.io.store) {
+        if is_restored(&context.io.store) {
+            let has_list = |home| links.get_first_link(home).is_some_and(is_merged);
+            let foreign_hubs = &identity.keys.foreign_hubs;
+            let has_foreign_lists = (foreign_hubs.iter())
+                .all(|&hub| has_list(hub) || self.foreign_lists.has_read_group(context, hub));
             // Only a login shows whether an agent has moved to a group with later changes.
             let is_checked = |agent: &Agent| {
-                let foreign_hub = identity.keys.find_foreign_hub(context, agent.id());
-                let home = foreign_hub.unwrap_or(agent.controller.witness_group());
-                let has_list = links.get_first_link(home).is_some_and(is_merged);
-                if foreign_hub.is_some() || identity.keys.foreign_hubs.contains(&home) {
-                    return has_list || context.federation.get_hub(home).is_none();
-                }
-                is_overdue || !agent.controller.can_attach() || (agent.is_attached() && has_list)
+                let home = agent.controller.witness_group();
+                is_overdue
+                    || !agent.controller.can_attach()
+                    || foreign_hubs.contains(&home)
+                    || (agent.is_attached() && has_list(home))
             };
             let unchecked = identity.keys.iter().skip(self.checked_agent_count);
             let unchecked = unchecked.filter_map(|controller| identity.get_agent(controller.id()));
             self.checked_agent_count += unchecked.take_while(is_checked).count();
             if self.checked_agent_count == identity.keys.iter().len()
-                && (is_overdue || !identity.keys.is_discovering)
+                && has_foreign_lists
+// Without the mark, the next process would not ask the listed hubs for agents.
+&& ((is_overdue && foreign_hubs.is_empty()) || !identity.keys.is_discovering)
             {
                 RESTORE_MARK.clear(&mut context.io.store);
+                context.io.store.delete(&DETECTED_ROLLBACK, &());
             } else if is_overdue {
-                self.phase = Phase::AwaitingInvitation;
+                self.phase = Phase::AwaitingForeignGroup;
                 return;
             }
         }
@@ -345,6 +442,7 @@ impl AccessReplication {
             context.io.store.put(&KEY, &(), &key);
             self.key = Some(key);
             self.hub_copies.clear();
+            self.foreign_lists.cancel_reads(context);
         }
     }
 
@@ -408,6 +506,38 @@ pub(crate) fn check_token(context: &Context, digest: Digest) -> Result<(), ApiEr
     }
 }
 
+/// Says why named tokens can neither send nor consume, if that is so.
+pub(crate) fn explain_access_wait(context: &Context) -> Option<String> {
+    let hub = context.federation.format_hub_name(context.access_rules.awaited_hub?);
+    Some(format!(
+        "the group of hub {hub} may have revocations that this node's data lacks, so named tokens wait \
+         until that hub answers or leaves the federation"
+    ))
+}
+
+fn sends_or_consumes(command: &Command) -> bool {
+    matches!(
+        command,
+        Command::Outbox(OutboxCommand::Send(_))
+            | Command::Inbox(InboxCommand::Poll(_))
+            | Command::Tasks(_)
+    )
+}
+
+fn get_joined_hub(entry: &AccessEntry) -> Option<HubId> {
+    let AccessChange::JoinedHub(hub) = entry.change else { return None };
+    Some(hub)
+}
+
+/// The keyring has the invitations of the joined hubs.
+fn is_journaled(entry: &AccessEntry) -> bool {
+    get_joined_hub(entry).is_none()
+}
+
+fn is_restored(store: &Store) -> bool {
+    RESTORE_MARK.is_set(store) || store.contains(&DETECTED_ROLLBACK, &())
+}
+
 /// Whether `command` reads stored messages, tasks or events, or changes what a later revocation of its token cannot undo.
 fn needs_verified_token(command: &Command) -> bool {
     use IdentityCommand::{Create, Get, GetStatus, List};
@@ -452,6 +582,7 @@ fn format_subject(change: &AccessChange) -> String {
     match change {
         AccessChange::Rule { agent, sender, .. } => format_selector(&(agent.clone(), *sender)),
         AccessChange::RevokedToken(digest) => digest.to_string(),
+        AccessChange::JoinedHub(hub) => format!("hub {hub}"),
     }
 }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::crypto::Seed;
 use crate::key_log::AgentKeys;
 use crate::wire::group::SignedPolicy;
-use crate::{Digest, HubId, RotationSecret, codec};
+use crate::{Digest, HubId, InvitationId, RotationSecret, codec};
 
 /// Covers a rule with the longest agent name.
 pub const MAX_ACCESS_ENTRY_BYTES: usize = 512;
@@ -40,7 +40,20 @@ pub enum AccessFrame {
     },
     /// Answers a client's `RevokeInvitation` once that is durable.
     InvitationRevoked,
+    /// As `Read`, from a node that may have no invitation for the hub. Answered by one `Page`.
+    ReadPage {
+        list: Digest,
+        after: Option<AccessCursor>,
+    },
+    /// The last page has no `next`.
+    Page {
+        entries: Vec<SealedEntry>,
+        next: Option<AccessCursor>,
+    },
 }
+
+/// The invitation that wrote an entry, and the entry's slot.
+pub type AccessCursor = (InvitationId, Digest);
 
 /// The hub keeps the highest `revision` of each `slot`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
