@@ -46,6 +46,8 @@ const WRITE_RETRY_DELAY: Duration = Duration::from_secs(10);
 const STANDBY_ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long after the serving hub's answer the node waits for the other members of its groups.
 const MEMBER_ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+/// Applies instead without a known restore, since each restart pays it while a member is silent.
+const RESTART_MEMBER_TIMEOUT: Duration = Duration::from_millis(1500);
 
 #[derive(Default, Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -364,7 +366,12 @@ impl AccessReplication {
         if self.phase == Phase::AwaitingPrimary
             && links.list_member_links().any(|(link, is_primary)| is_primary && is_merged(link))
         {
-            self.phase = Phase::AwaitingMembers { deadline: now + MEMBER_ANSWER_TIMEOUT };
+            let timeout = if is_restored(&context.io.store) {
+                MEMBER_ANSWER_TIMEOUT
+            } else {
+                RESTART_MEMBER_TIMEOUT
+            };
+            self.phase = Phase::AwaitingMembers { deadline: now + timeout };
         }
         if let Phase::AwaitingMembers { deadline } = self.phase
             && (deadline <= now
