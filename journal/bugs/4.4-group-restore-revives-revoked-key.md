@@ -1,6 +1,6 @@
 # 4.4 A restore of a whole group revives a revoked key
 
-State: partly fixed
+State: fixed
 
 ## Found by
 
@@ -25,6 +25,9 @@ rotations, which repeat the lost ones byte for byte. [The rules](../../docs/prot
 The simulator's excuses for a shorter tip and for `unknown_recipient` no longer apply to a reported group restore, the first unless a holder
 of the secret was restored too. Two noticed events at one number always need such a holder.
 
+A forgotten name yields the same keys again. So a restored node gives no proof for a new agent either, until another agent has attached or the operator
+has given a bound. It stores that bound per secret, and repeats as many rotations for each later agent (`creating_a_forgotten_agent_again_revives_no_key`).
+
 ## Tests
 
 In `crates/sim/tests/scripted/identity/group_restores.rs`: `revoked_key_stays_withheld_…`, `restored_owner_needs_a_bound_…` and
@@ -36,6 +39,8 @@ After a group restore, a node with an offline secret or a restored store needs a
 more round trip. The proof shows the hub the next rotation key's public half early. `GroupCounters` has a fourth number, with two migrations.
 The random driver runs the operator's command while it heals.
 
+After `--lost-rotations N`, each new agent of that secret in a once restored group starts with `N + 1` rotations, until the secret is replaced.
+
 ## Failed attempts and wrong guesses
 
 - The home hub first took reports only once it had caught up. After a failback it needs the reporting cosigners for that, and simulator seed 35 deadlocked.
@@ -44,13 +49,10 @@ The random driver runs the operator's command while it heals.
 - A repeated `--lost-rotations` first counted from the current tip, so repeating it postponed its end.
 - A restored node first raised `unconfirmed` on `NeedOwnerProof`. It knows of its restore, and raises `restored`.
 
+Keeping each agent's last bulletin beyond the retention was not built: after a known group restore, the proof and the bound already withhold the key.
+Rollbacks in place are [4.9](4.9-key-logs-after-rollback-in-place.md).
+
 ## Replaced tests
 
 `stores_and_backups_of_each_format_version_keep_their_contents` restored both hubs and both nodes, and expected their tasks to continue.
 It now restores both nodes with either hub, in two cases, with the same assertions. A third case restores all four and runs `--lost-rotations`.
-
-## Remaining
-
-If a restored node and its restored group have both forgotten an agent, creating that name again yields the first key, even if that was
-revoked. Neither can tell this from a new name. Hubs do not keep bulletins beyond the retention, which could narrow that.
-Rollbacks in place are [4.9](4.9-key-logs-after-rollback-in-place.md).

@@ -61,8 +61,11 @@ def test_unverified_token_reads_no_task_and_cancels_no_message(cluster):
     assert node.send_request(task_path, token=token)[0] == 401
 
 
-@pytest.mark.parametrize("is_in_place", [False, True])
-def test_block_from_a_failover_survives_a_restore(cluster, is_in_place):
+@pytest.mark.parametrize(
+    ("is_in_place", "delay"),
+    [(False, 0.15), (True, 0.15), pytest.param(True, 10, marks=pytest.mark.known_bug("13.6"))],
+)
+def test_block_from_a_failover_survives_a_restore(cluster, is_in_place, delay):
     node, peer, alice, _ = start_pair(cluster, has_proxies=True)
     home, _ = cluster.get_view_hubs(cluster.hubs[0])
     snapshot = snapshot_directory(node)
@@ -77,8 +80,8 @@ def test_block_from_a_failover_survives_a_restore(cluster, is_in_place):
     message = peer.send_message("bob", alice, "blocked")
     time.sleep(2)
     for hub in cluster.hubs[1:]:
-        cluster.network.delays[("node", hub.name)] = 0.15
-    texts = node.start().receive_texts(4000)
+        cluster.network.delays[("node", hub.name)] = delay
+    texts = node.start().receive_texts(max(4000, int(delay * 1500)))
     assert_promise(not texts, f"texts={texts}")
     outcome = peer.get_outcome(message, 30_000)
     assert_promise(outcome.get("failure", {}).get("reason") == "blocked", outcome)
@@ -146,6 +149,24 @@ def test_directory_from_before_a_move_revives_no_token(cluster, is_in_place):
     node.write_configuration(hubs)
     node.start().wait_until_ready()
     assert node.send_request("/v1/inbox/dead-letters", token=token)[0] == 401
+
+
+@pytest.mark.known_bug("13.4")
+def test_move_that_the_old_hub_lost_creates_no_second_identity(cluster):
+    node, *_ = start_pair(cluster)
+    hubs, snapshot = cluster.hubs, snapshot_directory(node)
+    backup = hubs[0].create_backup()
+    move_agents(node, "--all", hubs[1])
+    expected_id = node.create_agent("carol")["id"]
+    move_agents(node, "alice", hubs[0])
+    restore_directory(node, snapshot)
+    hubs[0].restore_backup(backup)
+    hubs[0].start().wait_until_ready()
+    # The node reaches no other copy of its access list.
+    node.write_configuration([hubs[0], *[SimpleNamespace(link_port=cluster.allocate_port())] * 3])
+    node.start().send_request("/v1/agents?wait_ms=20000", {"name": "carol"})
+    agent_id = node.get_agent("carol").get("id")
+    assert_promise(agent_id in (None, expected_id), f"id={agent_id}, expected {expected_id}")
 
 
 def test_restored_alias_shadows_no_regained_agent(cluster):
