@@ -38,6 +38,11 @@ A restore of two of three hubs, or three of five, is a group restore for those h
 
 The new rule first also applied after a peer had supplied a later version of the group. The three tests in `former_cosigners.rs` then got no attach.
 
+## Replaced tests
+
+The simulator's `NoFalseAlert` accepted a group restore's alert only after overlapping restores of `t` cosigners, and so failed seed 864. It now also
+accepts it after those of the home hub and `r` cosigners. No other check excuses more.
+
 ## Remaining
 
 Among five hubs, the revoked key gets a notice if only two cosigners stored a removal and the rotation, one is restored and the other is away.

@@ -16,7 +16,7 @@ impl Check<'_> for AlertCheck {
         let has_cause = match (alert.kind, alert.agent) {
             (AlertKind::Unverifiable, _) => uptime >= model.settings.recovery_timeout,
             _ if is_group_restore_alert(alert) => {
-                matches!(host, Host::Hub(hub) if model.has_quorum_restore(hub))
+                matches!(host, Host::Hub(hub) if model.has_group_restore(hub))
             }
             (AlertKind::ColdStart, _) => model.get_host(host).start_count > 1,
             (AlertKind::HubRestored, _) => model.get_host(host).restore_index > 0,

@@ -59,6 +59,8 @@ struct GroupModel {
     double_restore_index: usize,
     /// When `t` cosigners were, which can be all signers of an acting primary's round.
     quorum_restore_index: usize,
+    /// Whether the home hub and `r` cosigners ever were. That explains an alert, and excuses no loss.
+    has_majority_restore: bool,
     /// When the home hub last reported a group restore.
     restore_report_index: usize,
 }
@@ -367,8 +369,10 @@ impl<'a> Model<'a> {
         })
     }
 
-    pub fn has_quorum_restore(&self, home: usize) -> bool {
-        self.groups.get(&self.get_hub_id(home)).is_some_and(|group| group.quorum_restore_index > 0)
+    pub fn has_group_restore(&self, home: usize) -> bool {
+        self.groups
+            .get(&self.get_hub_id(home))
+            .is_some_and(|group| group.quorum_restore_index > 0 || group.has_majority_restore)
     }
 
     pub fn has_quorum_restore_since(&self, agent: AgentId, index: usize) -> bool {
@@ -459,6 +463,7 @@ impl<'a> Model<'a> {
                 .filter(|hub| model.restored_members.contains_key(hub))
                 .count();
             let is_home_restored = model.restored_members.contains_key(&group.home);
+            model.has_majority_restore |= is_home_restored && cosigner_count >= group.read_quorum();
             if is_home_restored && cosigner_count >= group.threshold() {
                 model.loss_indexes.extend(&model.restored_members);
             }
