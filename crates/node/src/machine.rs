@@ -143,6 +143,9 @@ impl Components {
                 agents.discovery.handle_registrations(services, link, (home, owner_tag), page);
             }
             Frame::Access(frame) => self.access.handle_frame(context, &self.identity, link, frame),
+            Frame::Broadcast(frame) if self.links.is_standby_link(link) => {
+                self.pins.handle_standby_frame(context, link, frame)
+            }
             // Only frames of a serving hub reach the other components.
             _ if self.links.get_hub(link).is_none() => {
                 if self.links.is_standby_link(link) {
@@ -305,6 +308,7 @@ impl Components {
         agents.flush(services);
         // These three send what the components above have queued with them.
         self.pins.flush(context);
+        self.pins.flush_standby_watch(context, self.links.get_standby_watch_link());
         self.identity.flush(context, &mut self.links);
         self.links.flush(context);
         self.messaging.send_transfers(context);

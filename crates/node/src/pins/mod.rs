@@ -8,6 +8,7 @@
 mod commands;
 mod resolver;
 mod sender;
+mod standby_watch;
 mod stored_copies;
 mod table;
 mod watch;

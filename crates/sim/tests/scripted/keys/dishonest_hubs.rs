@@ -3,7 +3,7 @@
 use zoweave_protocol::Frame;
 use zoweave_protocol::bulletin::{BulletinContent, BulletinId};
 use zoweave_protocol::wire::BroadcastFrame;
-use zoweave_sim::{FrameAction, Host};
+use zoweave_sim::{FrameAction, Host, Simulation, StopKind};
 
 use super::support::*;
 
@@ -38,20 +38,43 @@ fn replies_to_the_requests_of_one_step_are_bounded_over_all_links_of_a_hub() {
     assert!(!simulation.get_link(links[2]).is_closed);
 }
 
-#[test]
-#[should_panic(expected = "bug 7.14: the node accepts a revoked key")]
-fn node_rejects_a_revoked_key_although_its_hub_hides_the_rotation() {
-    let (mut simulation, alice, bob) = start_federation();
-    let old_keys = copy_keys(&mut simulation, &alice, ALICE_HUB);
-    assert_eq!(send_with_keys(&mut simulation, &old_keys, &bob, 1), Ok(()));
+fn hide_pushes_of_bobs_hub(simulation: &mut Simulation) {
     simulation.filter_frames(FrameAction::Drop, |sender, _, frame| {
         sender == Host::Hub(BOB_HUB)
             && matches!(frame, Frame::Broadcast(BroadcastFrame::LaterEvents(_)))
     });
+}
+
+#[test]
+fn node_rejects_a_revoked_key_although_its_hub_hides_the_rotation() {
+    for is_offline in [false, true] {
+        let (mut simulation, alice, bob) = start_federation();
+        simulation.run_for(5 * SECOND);
+        let old_keys = copy_keys(&mut simulation, &alice, ALICE_HUB);
+        assert_eq!(send_with_keys(&mut simulation, &old_keys, &bob, 1), Ok(()));
+        hide_pushes_of_bobs_hub(&mut simulation);
+        if is_offline {
+            simulation.stop_host(Host::Node(bob.node), StopKind::Graceful);
+        }
+
+        rotate_for_emergency(&mut simulation, &alice);
+        simulation.start_stopped_hosts();
+        simulation.run_for(2 * SECOND);
+
+        assert_rejected(send_with_keys(&mut simulation, &old_keys, &bob, 2), "revoked");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 7.14: the node accepts a revoked key")]
+fn node_rejects_a_revoked_key_at_first_contact_although_its_hub_hides_the_rotation() {
+    let (mut simulation, alice, bob) = start_federation();
+    let old_keys = copy_keys(&mut simulation, &alice, ALICE_HUB);
+    hide_pushes_of_bobs_hub(&mut simulation);
 
     rotate_for_emergency(&mut simulation, &alice);
     simulation.run_for(5 * SECOND);
 
-    let verdict = send_with_keys(&mut simulation, &old_keys, &bob, 2);
+    let verdict = send_with_keys(&mut simulation, &old_keys, &bob, 1);
     assert!(verdict.is_err(), "bug 7.14: the node accepts a revoked key");
 }

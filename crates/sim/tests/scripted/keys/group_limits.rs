@@ -4,7 +4,7 @@ use zoweave_hub::limits::Limit;
 use zoweave_protocol::key_log::RotationKind;
 use zoweave_protocol::wire::GroupFrame;
 use zoweave_protocol::wire::group::{AgentUpdate, GroupBody, GroupReply};
-use zoweave_protocol::wire::lookup::SubmissionOutcome;
+use zoweave_protocol::wire::lookup::{AnswerStatus, SubmissionOutcome};
 use zoweave_protocol::{Frame, RotationSecret};
 use zoweave_sim::{FrameAction, Host, StopKind};
 
@@ -134,4 +134,33 @@ fn flooding_invitation_leaves_the_rest_of_the_groups_quota_to_the_others() {
     let event = build_rotation(&simulation, &neighbor, &neighbor_inception, RotationKind::Ordinary);
     assert_eq!(simulation.show_events(1, vec![event]).outcome, SubmissionOutcome::Stored);
     assert!(count_refusals(&mut simulation, ALICE_HUB, Limit::GroupBytes) > 0);
+}
+
+#[test]
+#[should_panic(expected = "bug 7.14: the group gets no notice")]
+fn group_gets_notices_after_a_flood_that_only_its_home_hub_has_space_for() {
+    let (mut simulation, flooder, _) = start_federation();
+    let node = simulation.add_node(ALICE_HUB);
+    simulation.start_stopped_hosts();
+    let carol = simulation.create_agent(node, "carol");
+    let mut event = query_inception(&mut simulation, &flooder, ALICE_HUB);
+    simulation.stop_host(Host::Node(flooder.node), StopKind::Graceful);
+    for hub in 3..=5 {
+        simulation.hub_config_mut(hub).quotas.group_bytes.0 = 32 << 10;
+        simulation.restart_host(Host::Hub(hub), StopKind::Graceful);
+        simulation.run_for(5 * SECOND);
+        simulation.set_disk_full(Host::Hub(hub), true);
+    }
+    for _ in 0..70 {
+        event = build_rotation(&simulation, &flooder, &event, RotationKind::Ordinary);
+        simulation.show_events(ALICE_HUB, vec![event.clone()]);
+    }
+
+    simulation.submit_rotation(&carol, Default::default());
+    simulation.run_for(5 * SECOND);
+
+    let status = simulation.query_hub(ALICE_HUB, carol.id).status;
+    let is_noticed =
+        matches!(status, AnswerStatus::Noticed(notice) if notice.tip.sequence_number == 1);
+    assert!(is_noticed, "bug 7.14: the group gets no notice");
 }
