@@ -63,4 +63,4 @@ The figures below are from 0.2.
 | No soak of two hours has run on the final code. A node's disk grows by 4.5 MiB an hour. | Pins are never evicted, since that would forget revocations. | |
 | Hub, node and runtime grew from 38,388 lines to 59,867, and from about 490 constants to 650, tests included. The goal was fewer lines and half the constants. | Views, the session log, tunnels, the ledger and task ownership are new. The checkers stay apart ([two-checkers.md](two-checkers.md)). | Merge the hub's and the node's transmitters. |
 | Random runs miss 13 of 57 rule removals within 10,000 seeds. | Each has a scripted test. | |
-| The walkthrough and the design review predate failover. Tunnels and tickets had no independent security review. | | |
+| The walkthrough and the design review predate failover. | | |
