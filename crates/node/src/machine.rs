@@ -108,6 +108,7 @@ impl Components {
     fn handle_input(&mut self, context: &mut Context, input: Input<Command>) {
         match input {
             Input::LinkOpened { link, binding, .. } => {
+                self.identity.handle_link_opened(context, link);
                 self.links.handle_link_opened(context, link, binding)
             }
             Input::LinkStatus { link, status } => {
@@ -116,7 +117,7 @@ impl Components {
             Input::LinkClosed { link, reason, is_refused } => {
                 self.federation.handle_link_closed(link);
                 self.links.handle_link_closed(context, link, reason, is_refused);
-                self.identity.handle_link_closed(context, link);
+                self.identity.handle_link_closed(context, link, is_refused);
                 self.agents.discovery.handle_link_closed(context, link);
                 self.access.handle_link_closed(context, link);
             }

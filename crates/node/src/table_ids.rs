@@ -65,6 +65,7 @@ zoweave_runtime::define_table_ids! {
     ROTATION_BOUNDS = 184,
     CARD_WITHDRAWALS = 195,
     TASK_ATTEMPTS = 200,
+    INBOX_LATER_NOTICES = 201,
     RECENT_ALIASES = 221,
     MARKER_COUNTS = 225,
     OUTBOX_WITHDRAWALS = 226,

@@ -367,7 +367,7 @@ impl Context<'_> {
     pub(crate) fn handle_link_status(&mut self, link: LinkId, status: LinkStatus) {
         if let Some(LinkRole::OutboundHub(hub)) = self.links.get_role(link) {
             self.update_dialer(hub, |dialer, io, _| dialer.handle_status(io, status));
-            if status == LinkStatus::Stalled {
+            if matches!(status, LinkStatus::Stalled | LinkStatus::StalledInTransfer) {
                 self.emit(Event::PeerStalled { hub });
             }
         }

@@ -9,6 +9,7 @@ use zoweave_client::types::{
 };
 use zoweave_protocol::Instant;
 use zoweave_runtime::RequestId;
+use zoweave_runtime::machine::DISK_STALL_THRESHOLD;
 use zoweave_runtime::scheduling::{Coalescer, Spacing};
 
 use super::Services;
@@ -73,8 +74,13 @@ impl Services<'_, '_> {
         let is_waiting = is_waiting || access_reason.is_some();
         let default_hub = self.identity.keys.secrets.default_hub();
         let acting_primary = self.links.get_acting_primary(default_hub);
-        let ready =
-            self.links.get_lookup_link().is_some() && !is_waiting && discovery.is_complete();
+        let is_disk_stalled = self.context.io.is_disk_stalled();
+        let ready = !is_disk_stalled
+            && self.links.get_lookup_link().is_some()
+            && !is_waiting
+            && discovery.is_complete();
+        let stall_reason = is_disk_stalled
+            .then(|| format!("the disk has completed no sync for {DISK_STALL_THRESHOLD:?}"));
         NodeStatus {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             process_id: self.context.process_id,
@@ -95,7 +101,10 @@ impl Services<'_, '_> {
             rotating_agent_count,
             wait_reason: (!ready)
                 .then(|| {
-                    access_reason.or(agent_reason).or_else(|| self.explain_hub_wait(discovery))
+                    stall_reason
+                        .or(access_reason)
+                        .or(agent_reason)
+                        .or_else(|| self.explain_hub_wait(discovery))
                 })
                 .flatten(),
         }

@@ -117,6 +117,9 @@ pub struct Transit {
     pub ticket: Option<Ticket>,
 }
 
+/// A process whose sync takes longer is not ready.
+pub const DISK_STALL_THRESHOLD: std::time::Duration = std::time::Duration::from_secs(10);
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum LinkStatus {
     Responsive {
@@ -125,6 +128,8 @@ pub enum LinkStatus {
     },
     /// An answer is overdue, in either direction. The link stays open until its timeout.
     Stalled,
+    /// As `Stalled`, during a large frame, which another link would have to carry from its start.
+    StalledInTransfer,
 }
 
 /// How one end of a link finds out that its peer has failed.
@@ -165,6 +170,8 @@ pub struct Io<R> {
     /// Outputs in release order, each with the commit that it waits for.
     held_outputs: VecDeque<(CommitNumber, Vec<Output<R>>)>,
     durable_commit: CommitNumber,
+    /// The first step that waited for a sync since `durable_commit` advanced.
+    sync_awaited_since: Option<Instant>,
 }
 
 impl<R> Io<R> {
@@ -173,6 +180,7 @@ impl<R> Io<R> {
             now,
             held_outputs: VecDeque::new(),
             durable_commit: store.last_commit(),
+            sync_awaited_since: None,
             clock: ExpiryClock::load(&store, now),
             store,
             rng: rng.into(),
@@ -284,6 +292,12 @@ impl<R> Io<R> {
             _ => 0,
         });
         sizes.sum()
+    }
+
+    /// Returns whether outputs have waited for [`DISK_STALL_THRESHOLD`] without any completed sync.
+    pub fn is_disk_stalled(&self) -> bool {
+        self.sync_awaited_since
+            .is_some_and(|time| time + DISK_STALL_THRESHOLD <= self.now.monotonic)
     }
 
     /// Returns `N` bytes from `rng`, for identifiers and key seeds.
