@@ -52,6 +52,7 @@ impl Machine for Hub {
     type Reply = Reply;
 
     fn start(config: HubConfig, io: &mut Io<Reply>) -> Self {
+        crate::store_owner::record_store_owner(&mut io.store, config.key.public_key().into());
         let mut shared = SharedState::new(config, io);
         let components = Components::start(&mut shared.create_context(io));
         Self { shared, components }

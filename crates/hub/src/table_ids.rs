@@ -20,6 +20,7 @@ zoweave_runtime::define_table_ids! {
     ACCESS_ENTRIES = 26,
     ACCESS_ENTRIES_BY_LIST = 170,
     DIRECT_REVOCATIONS = 171,
+    STORE_OWNER = 173,
     REVOKED_INVITATIONS = 30,
     BULLETINS = 50,
     BULLETIN_SUMMARIES = 51,

@@ -93,6 +93,14 @@ impl AgentCommands {
                     services.identity.resume_rotations();
                 }
                 services.identity.keys.secrets.supply_secrets(request, secrets);
+                // A recovery of all agents may select none, so that no item would report the error.
+                if let IdentityCommand::Recover { agents, .. }
+                | IdentityCommand::RecoverLostRotations { agents, .. } = &*command
+                    && agents.is_empty()
+                    && let Err(error) = services.identity.keys.check_supplied_secrets(request)
+                {
+                    return services.reply(request, error);
+                }
                 self.discovery.discover_agents(services, Some(request));
                 self.handle_command(services, request, *command);
             }

@@ -36,6 +36,15 @@ impl AccessRules {
         }
     }
 
+    /// Blocks `selector` in memory only, until [`Self::discard_provisional_blocks`].
+    pub(super) fn add_provisional_block(&mut self, selector: Selector) {
+        self.rules.insert(selector, Access::Block);
+    }
+
+    pub(super) fn discard_provisional_blocks(&mut self, store: &Store) {
+        self.rules = Self::load(store).rules;
+    }
+
     pub(super) fn iter(&self) -> impl Iterator<Item = (&Selector, &Access)> {
         self.rules.iter()
     }

@@ -1,6 +1,7 @@
 //! Aliases for peers' identifiers, and the allow and block lists.
 
 mod access;
+mod access_keys;
 mod foreign_lists;
 mod replication;
 mod unverified_sends;

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
-use zoweave_client::types::{AccessRule, Address, ApiError, ErrorCode, Submission};
-use zoweave_protocol::collections::HashMap;
+use zoweave_client::types::{Access, AccessRule, Address, ApiError, ErrorCode, Submission};
+use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::wire::access::{AccessFrame, AccessKey};
 use zoweave_protocol::wire::{EarlyFrame, split_into_batches};
 use zoweave_protocol::{AlertKind, Digest, HubId, Instant};
@@ -17,6 +17,7 @@ use zoweave_runtime::store::RestoreMark;
 use zoweave_runtime::{LinkId, RequestId, Store, Table};
 
 use super::access::format_selector;
+use super::access_keys::{DerivedKeys, derive_keys};
 use super::foreign_lists::ForeignLists;
 use super::unverified_sends;
 use crate::access_journal::{AccessChange, AccessEntry};
@@ -32,8 +33,8 @@ use crate::{Command, Context, Event, Reply, read_stored_keys, table_ids};
 const ENTRIES: Table<String, AccessEntry> = Table::new(table_ids::ACCESS_ENTRIES);
 /// Lets the node reach its list while the rotation secret is off the host.
 const KEY: Table<(), AccessKey> = Table::new(table_ids::ACCESS_KEY);
-/// A directory from before a secret's replacement has only an earlier key, so those lists are still
-/// written. They are not trusted, since their secrets may have leaked.
+/// A directory from before a change of the key has only an earlier key, so those lists are still
+/// written. They are not trusted, since their keys may have leaked.
 const FORMER_KEYS: Table<(), Vec<AccessKey>> = Table::new(table_ids::FORMER_ACCESS_KEYS);
 const MAX_FORMER_KEY_COUNT: usize = 8;
 /// Set until a restored node has merged the lists of its agents' groups.
@@ -71,6 +72,10 @@ enum Phase {
 pub(crate) struct AccessReplication {
     key: Option<AccessKey>,
     former_keys: Vec<AccessKey>,
+    /// The stored [`AccessChange::KeyGeneration`] entries.
+    announcements: Vec<AccessEntry>,
+    /// From pages of foreign lists, until a last page shows whether the list is revoked.
+    foreign_entries: Vec<AccessEntry>,
     /// By link and list.
     hub_copies: BTreeMap<(LinkId, Digest), HubCopy>,
     foreign_lists: ForeignLists,
@@ -98,8 +103,8 @@ struct HubCopy {
     is_merged: bool,
     /// When the copy is read again, after the hub has refused a write.
     retry_at: Option<Instant>,
-    /// Until the last frame of the hub's answer, the revision of each subject in it.
-    revisions: HashMap<String, u64>,
+    /// The hub's answer, until its last frame shows whether the list is revoked.
+    entries: Vec<AccessEntry>,
 }
 
 /// Entries for the journal, and the replies that wait until it has been written and read.
@@ -117,8 +122,12 @@ impl AccessReplication {
             foreign_hub_count: identity.keys.foreign_hubs.len(),
             ..Self::default()
         };
+        let rows = context.io.store.scan(&ENTRIES, .., usize::MAX);
+        replication
+            .announcements
+            .extend(rows.iter().map(|row| row.1.clone()).filter(is_announcement));
+        replication.is_dirty = replication.key.is_some();
         if is_restored(&context.io.store) {
-            let rows = context.io.store.scan(&ENTRIES, .., usize::MAX);
             replication.listed_hubs.extend(rows.iter().filter_map(|row| get_joined_hub(&row.1)));
         }
         let journal = context.config.access_journal.exchange_entries(&[]).unwrap_or_else(|error| {
@@ -179,22 +188,64 @@ impl AccessReplication {
         if let (AccessFrame::Page { entries, next }, Some(key)) = (&frame, &self.key)
             && self.foreign_lists.record_page(context, link, key.derive_list_id(), *next)
         {
-            let entries = entries.iter().filter_map(|sealed| key.open_entry(sealed)).collect();
-            return self.merge_hub_entries(context, identity, entries);
+            let entries = entries.iter().filter_map(|sealed| key.open_entry::<AccessEntry>(sealed));
+            self.foreign_entries.extend(entries);
+            if next.is_none() {
+                let entries = std::mem::take(&mut self.foreign_entries);
+                self.merge_current_list(context, identity, entries);
+            }
+            return;
         }
         let AccessFrame::Entries { list, entries, is_last } = frame else { return };
         let Some(copy) = self.hub_copies.get_mut(&(link, list)) else { return };
-        let entries: Vec<AccessEntry> =
-            entries.iter().filter_map(|sealed| copy.key.open_entry(sealed)).collect();
-        record_revisions(&mut copy.revisions, &entries);
-        if is_last {
-            copy.is_merged = true;
-            let later_entries = list_later_entries(context, &std::mem::take(&mut copy.revisions));
-            send_entries(context, &copy.key, link, &later_entries);
+        copy.entries
+            .extend(entries.iter().filter_map(|sealed| copy.key.open_entry::<AccessEntry>(sealed)));
+        if !is_last {
+            return;
         }
+        copy.is_merged = true;
+        let (mut entries, mut revisions) = (std::mem::take(&mut copy.entries), HashMap::default());
+        record_revisions(&mut revisions, &entries);
+        let later_entries = list_later_entries(context, &revisions);
+        send_entries(context, &copy.key, link, &later_entries);
         if copy.is_trusted {
+            self.merge_current_list(context, identity, entries);
+        } else if is_restored(&context.io.store) {
+            // The node may have left this list before it read it.
+            entries.retain(|entry| matches!(entry.change, AccessChange::RevokedToken(_)));
             self.merge_hub_entries(context, identity, entries);
         }
+    }
+
+    /// A thief may have written a revoked list. Of its rules only the blocks apply, until the key changes.
+    fn merge_current_list(
+        &mut self,
+        context: &mut Context,
+        identity: &Identity,
+        mut entries: Vec<AccessEntry>,
+    ) {
+        let Some(key) = &self.key else { return };
+        let revocation = AccessChange::RevokedList(key.derive_list_id());
+        let is_revoked = context.io.store.contains(&ENTRIES, &format_subject(&revocation))
+            || entries.iter().any(|entry| entry.change == revocation);
+        for entry in &mut entries {
+            let AccessChange::Rule { agent, sender, access: Some(Access::Block) } = &entry.change
+            else {
+                continue;
+            };
+            let stored = context.io.store.get(&ENTRIES, &format_subject(&entry.change));
+            // All rules of store format 1 have revision 0. Of two such rules, the block wins.
+            if entry.revision == 0 && stored.as_ref().is_some_and(|stored| stored != entry) {
+                entry.revision = 1;
+            }
+            if is_revoked && stored.is_none_or(|stored| stored.revision < entry.revision) {
+                context.access_rules.add_provisional_block((agent.clone(), *sender));
+                let agent = agent.as_ref().and_then(|name| identity.find_agent(name));
+                context.emit(Event::AccessRuleChanged { agent, sender: *sender });
+            }
+        }
+        entries.retain(|entry| !(is_revoked && matches!(entry.change, AccessChange::Rule { .. })));
+        self.merge_hub_entries(context, identity, entries);
     }
 
     pub fn handle_link_closed(&mut self, context: &Context, link: LinkId) {
@@ -219,10 +270,10 @@ impl AccessReplication {
         let mut lost_entries = self.merge_entries(context, identity, entries);
         self.listed_hubs.extend(lost_entries.iter().filter_map(get_joined_hub));
         lost_entries.retain(is_journaled);
-        if !lost_entries.is_empty() {
-            context.raise_alert(AlertKind::Restored, None, describe_loss(&lost_entries));
-            self.next_exchange.entries.extend(lost_entries);
+        if let Some(description) = describe_loss(&lost_entries) {
+            context.raise_alert(AlertKind::Restored, None, description);
         }
+        self.next_exchange.entries.extend(lost_entries);
     }
 
     /// Returns the token's digest if a hub may still report it as revoked.
@@ -253,7 +304,9 @@ impl AccessReplication {
     }
 
     pub fn flush(&mut self, context: &mut Context, links: &mut Links, identity: &mut Identity) {
-        if std::mem::take(&mut self.is_dirty) {
+        self.is_dirty |= std::mem::take(&mut identity.keys.secrets.may_change_access_key);
+        if self.is_dirty && !self.must_defer_key_change(context, identity) {
+            self.is_dirty = false;
             self.update_key(context, identity);
         }
         self.read_hub_copies(context, links);
@@ -433,24 +486,54 @@ impl AccessReplication {
         }
     }
 
+    /// A restored node reads its list before it revokes it, unless the secret would be gone by then.
+    fn must_defer_key_change(&self, context: &Context, identity: &mut Identity) -> bool {
+        let generation = identity.keys.secrets.revocations.access_generation;
+        self.key.is_some()
+            && generation > 0
+            && matches!(self.phase, Phase::AwaitingPrimary | Phase::AwaitingMembers { .. })
+            && self.announcements.iter().all(|entry| entry.revision != generation)
+            && !identity.keys.secrets.has_supplied_secrets()
+            && is_restored(&context.io.store)
+    }
+
     fn update_key(&mut self, context: &mut Context, identity: &mut Identity) {
-        let mut key = identity.keys.secrets.list_secrets().last().map(AccessKey::derive);
-        if key.is_none() && self.key.is_none() {
-            let agents = read_stored_keys(&context.io.store);
-            key = agents.first().map(|agent| AccessKey::derive_from_agent_keys(&agent.keys));
+        let mut derived = derive_keys(&mut identity.keys, &self.announcements);
+        if derived.is_none() && self.key.is_none() {
+            derived = read_stored_keys(&context.io.store).first().map(|agent| DerivedKeys {
+                current_key: AccessKey::derive_from_agent_keys(&agent.keys),
+                former_keys: Vec::new(),
+                announcement: None,
+            });
         }
-        if let Some(key) = key
-            && self.key.as_ref().map(AccessKey::derive_list_id) != Some(key.derive_list_id())
-        {
-            self.former_keys.retain(|former| former.derive_list_id() != key.derive_list_id());
-            self.former_keys.splice(..0, self.key.take());
-            self.former_keys.truncate(MAX_FORMER_KEY_COUNT);
-            context.io.store.put(&FORMER_KEYS, &(), &self.former_keys);
-            context.io.store.put(&KEY, &(), &key);
-            self.key = Some(key);
-            self.hub_copies.clear();
-            self.foreign_lists.cancel_reads(context);
+        let Some(DerivedKeys { current_key, mut former_keys, announcement }) = derived else {
+            return;
+        };
+        let list = current_key.derive_list_id();
+        if self.key.as_ref().map(AccessKey::derive_list_id) == Some(list) {
+            return;
         }
+        context.io.store.put(&KEY, &(), &current_key);
+        let previous_key = self.key.replace(current_key);
+        // Without agents, the previous key may derive from another node's secret.
+        if identity.keys.iter().len() > 0 {
+            former_keys.splice(..0, previous_key);
+            former_keys.append(&mut self.former_keys);
+        }
+        let mut lists: HashSet<Digest> = [list].into_iter().collect();
+        former_keys.retain(|key| lists.insert(key.derive_list_id()));
+        former_keys.truncate(MAX_FORMER_KEY_COUNT);
+        context.io.store.put(&FORMER_KEYS, &(), &former_keys);
+        self.former_keys = former_keys;
+        self.hub_copies.clear();
+        self.foreign_entries.clear();
+        self.foreign_lists.cancel_reads(context);
+        context.access_rules.discard_provisional_blocks(&context.io.store);
+        let revocations = (lists.into_iter().skip(1))
+            .map(|list| AccessEntry { revision: 0, change: AccessChange::RevokedList(list) });
+        let entries =
+            self.merge_entries(context, identity, revocations.chain(announcement).collect());
+        self.next_exchange.entries.extend(entries);
     }
 
     fn read_hub_copies(&mut self, context: &mut Context, links: &Links) {
@@ -463,13 +546,13 @@ impl AccessReplication {
                 continue;
             }
             for (index, key) in self.key.iter().chain(&self.former_keys).cloned().enumerate() {
-                let (list, revisions) = (key.derive_list_id(), HashMap::default());
+                let list = key.derive_list_id();
                 let copy = HubCopy {
                     key,
                     is_trusted: index == 0,
                     is_merged: false,
                     retry_at: None,
-                    revisions,
+                    entries: Vec::new(),
                 };
                 self.hub_copies.insert((link, list), copy);
                 context.io.send_early(link, EarlyFrame::new(AccessFrame::Read { list }));
@@ -479,7 +562,7 @@ impl AccessReplication {
 
     /// Applies the entries that are later than the stored ones, sends them to the hubs and returns them.
     fn merge_entries(
-        &self,
+        &mut self,
         context: &mut Context,
         identity: &Identity,
         mut entries: Vec<AccessEntry>,
@@ -497,6 +580,10 @@ impl AccessReplication {
             }
             is_later
         });
+        for entry in entries.iter().filter(|entry| is_announcement(entry)) {
+            self.announcements.push(entry.clone());
+            self.is_dirty = true;
+        }
         for ((link, _), copy) in &self.hub_copies {
             send_entries(context, &copy.key, *link, &entries);
         }
@@ -539,6 +626,10 @@ fn get_joined_hub(entry: &AccessEntry) -> Option<HubId> {
 /// The keyring has the invitations of the joined hubs.
 fn is_journaled(entry: &AccessEntry) -> bool {
     get_joined_hub(entry).is_none()
+}
+
+fn is_announcement(entry: &AccessEntry) -> bool {
+    matches!(entry.change, AccessChange::KeyGeneration { .. })
 }
 
 fn is_restored(store: &Store) -> bool {
@@ -590,6 +681,10 @@ fn format_subject(change: &AccessChange) -> String {
         AccessChange::Rule { agent, sender, .. } => format_selector(&(agent.clone(), *sender)),
         AccessChange::RevokedToken(digest) => digest.to_string(),
         AccessChange::JoinedHub(hub) => format!("hub {hub}"),
+        AccessChange::RevokedList(list) => format!("list {list}"),
+        AccessChange::KeyGeneration { generation, proof } => {
+            format!("generation {generation} {proof}")
+        }
     }
 }
 
@@ -617,12 +712,14 @@ fn send_entries(context: &mut Context, key: &AccessKey, link: LinkId, entries: &
     }
 }
 
-fn describe_loss(entries: &[AccessEntry]) -> String {
+fn describe_loss(entries: &[AccessEntry]) -> Option<String> {
+    let changes = entries.iter().map(|entry| &entry.change);
     let rule_count =
-        entries.iter().filter(|entry| matches!(entry.change, AccessChange::Rule { .. })).count();
-    format!(
-        "a restore had undone {rule_count} changes of access rules and {} revocations of tokens; \
-         the hub has returned them, and they apply again",
-        entries.len() - rule_count
-    )
+        changes.clone().filter(|change| matches!(change, AccessChange::Rule { .. })).count();
+    let token_count =
+        changes.filter(|change| matches!(change, AccessChange::RevokedToken(_))).count();
+    (rule_count + token_count > 0).then(||     format!(
+        "a restore had undone {rule_count} changes of access rules and {token_count} revocations of tokens; \
+         the hub has returned them, and they apply again"
+    ))
 }

@@ -72,6 +72,15 @@ impl AccessKey {
         Self(Seed(blake3::derive_key("zoweave/1/access list", secret.expose_bytes())))
     }
 
+    /// No generation's key reveals another's. Generation 0 is the key of [`Self::derive`].
+    pub fn derive_generation(secret: &RotationSecret, generation: u64) -> Self {
+        if generation == 0 {
+            return Self::derive(secret);
+        }
+        let seed = blake3::derive_key("zoweave/1/access list generations", secret.expose_bytes());
+        Self(Seed(Self(Seed(seed)).hash_value("generation", &generation).0))
+    }
+
     /// For a node that has never had its rotation secret since it keeps a list.
     pub fn derive_from_agent_keys(keys: &AgentKeys) -> Self {
         Self(Seed(blake3::derive_key("zoweave/1/access list of an agent", &codec::encode(keys))))
