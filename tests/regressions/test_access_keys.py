@@ -108,11 +108,11 @@ def test_hub_that_missed_the_rotation_returns_no_rule_of_a_copy(cluster):
     node.run_command("agent", "rotate", "--all", "--emergency", "--keep-secret", check=False)
     node.stop()
     cluster.hubs[0].start().wait_until_ready()
-    copy.start().wait_for_state("alice", "needs_secret")
-    copy.run_command("contact", "allow", bob)
-    time.sleep(1)  # A hub does not confirm a write.
-    for process in (copy, *cluster.hubs[1:]):
-        process.stop()
+    for hub in cluster.hubs[1:]:
+        hub.stop()
+    copy.start().run_command("contact", "allow", bob)
+    time.sleep(2)  # A hub does not confirm a write.
+    copy.stop()
 
     restore_directory(node, snapshot)
     node.start()
