@@ -64,6 +64,8 @@ fn sharded_and_central_checks_agree_after_a_host_resumes() {
 #[test]
 fn crash_of_nodes_together_with_their_hubs_is_no_restore() {
     let report = run_and_compare_checks(210, &[ROTATION_EVENT, SLOW_CONSUMER_EVENT]);
+    assert_eq!(report["traffic"]["messages"]["delivered_fraction"], 1.0);
+    assert_eq!(report["traffic"]["tasks"]["tasks"]["failed"], serde_json::json!({}));
     assert_eq!(report["alerts"]["unconfirmed"], 0);
 }
 
