@@ -38,7 +38,10 @@ pub enum OwnerProofState {
 pub(super) fn apply_restore_mark(store: &mut Store, keys: &Keys) {
     if RESTORE_MARK.is_set(store) {
         RESTORE_MARK.clear(store);
-        store.put(&UNCHECKED_RESTORE, &(), &());
+        // A new federation that starts from its secrets alone also looks restored, and must work.
+        if keys.iter().next().is_some() {
+            store.put(&UNCHECKED_RESTORE, &(), &());
+        }
         keys.iter().for_each(|controller| mark_restored_log(store, controller.id()));
     }
 }
