@@ -54,11 +54,11 @@ impl Drop for LabProcess {
     }
 }
 
-/// Hub 0 can be the backup of a crashed hub. Its restore then loses the session log, unless a view
-/// change has copied it first, so the checker permits `unconfirmed`.
+/// Hub 0 can be the backup of a crashed hub, whose own session log then survives.
 #[test]
 fn sharded_and_central_checks_agree_after_a_host_resumes() {
-    run_and_compare_checks(200, &[BACKUP_EVENT, ROTATION_EVENT, RESTORE_EVENT]);
+    let report = run_and_compare_checks(200, &[BACKUP_EVENT, ROTATION_EVENT, RESTORE_EVENT]);
+    assert_eq!(report["alerts"]["unconfirmed"], 0);
 }
 
 #[test]
