@@ -1,6 +1,6 @@
 # 4.4 A restore of a whole group revives a revoked key
 
-State: fixed
+State: partly fixed
 
 ## Found by
 
@@ -47,6 +47,7 @@ After `--lost-rotations N`, each new agent of that secret in a once restored gro
 - `CaughtUp` first also announced a checked disk. The simulator took it for a catch-up, so `DiskChecked` is a reply of its own.
 - The simulator also took a view's certification for a catch-up, although a recovering cosigner signs those, and so called a true alert false.
 - A repeated `--lost-rotations` first counted from the current tip, so repeating it postponed its end.
+- The bound for new agents first also applied to a node without agents. A federation that starts from its secrets alone, as the lab's does, could then create none.
 - A restored node first raised `unconfirmed` on `NeedOwnerProof`. It knows of its restore, and raises `restored`.
 
 Keeping each agent's last bulletin beyond the retention was not built: after a known group restore, the proof and the bound already withhold the key.
@@ -56,3 +57,9 @@ Rollbacks in place are [4.9](4.9-key-logs-after-rollback-in-place.md).
 
 `stores_and_backups_of_each_format_version_keep_their_contents` restored both hubs and both nodes, and expected their tasks to continue.
 It now restores both nodes with either hub, in two cases, with the same assertions. A third case restores all four and runs `--lost-rotations`.
+
+## Remaining
+
+If a node is restored without any agent, and its restored group has forgotten one, creating that name again yields its first key, even a revoked one
+(`creating_a_forgotten_agent_on_an_empty_node_revives_no_key`). If the group knows none of the node's agents, every disk equals that of a new node. If it
+knows some, the node could wait for the bound; that was not built.

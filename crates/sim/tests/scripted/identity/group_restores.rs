@@ -306,6 +306,27 @@ fn rotation_from_a_catch_up_is_published_if_no_neighbor_has_its_bulletin() {
 }
 
 #[test]
+#[should_panic(expected = "bug 4.4: a replaced key has a notice")]
+fn creating_a_forgotten_agent_on_an_empty_node_revives_no_key() {
+    let (mut simulation, ..) = start_with_stopped_owner(2);
+    let backups = take_backups(&mut simulation, &[0, 1], true);
+    simulation.start_host(NODE);
+    let carol = simulation.create_agent(0, "carol");
+    simulation.rotate_agent(&carol, RotateRequest::default());
+    simulation.restore_disk(NODE, &Backup::default().with_restore_mark());
+    restore_together(&mut simulation, &backups);
+    simulation.start_host(NODE);
+    simulation
+        .submit_command(0, IdentityCommand::Create { names: vec![carol.name.clone()], wait: WAIT });
+    simulation.run_for(WAIT);
+    assert_ne!(
+        get_noticed_number(&mut simulation, &carol),
+        Some(0),
+        "bug 4.4: a replaced key has a notice"
+    );
+}
+
+#[test]
 fn creating_a_forgotten_agent_again_revives_no_key() {
     let (mut simulation, alice, node_backup) = start_with_stopped_owner(2);
     let backups = take_backups(&mut simulation, &[0, 1], true);
