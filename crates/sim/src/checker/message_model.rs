@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use zoweave_client::types::Address;
-use zoweave_protocol::{AgentId, Instant, Settings, TaskId};
+use zoweave_protocol::{AgentId, Instant, MessageId, Settings, TaskId};
 
 use crate::history::Record;
 use crate::{Agent, MessageIndex, MessageRequest, Observation};
@@ -17,6 +17,7 @@ pub(super) struct MessageModel<'a> {
 
 pub(super) struct Message<'a> {
     pub sender: &'a Agent,
+    pub id: MessageId,
     /// Absent for a contact's name, and for a task that no simulated application opened.
     pub recipient: Option<AgentId>,
     pub request: &'a MessageRequest,
@@ -47,6 +48,7 @@ impl<'a> MessageModel<'a> {
                 };
                 let message = Message {
                     sender,
+                    id,
                     recipient,
                     request,
                     task,
@@ -71,6 +73,20 @@ impl<'a> MessageModel<'a> {
         self.messages.get(self.task_requests.get(&task)?)
     }
 
+    /// Returns when the message's task was created, or else the message.
+    pub fn get_origin_index(&self, message: &Message) -> usize {
+        let request = message.task.and_then(|task| self.find_task_request(task));
+        request.map_or(message.creation_index, |request| request.creation_index)
+    }
+
+    /// Returns `message` and the other messages of its task.
+    pub fn list_related_messages(&self, message: &Message) -> impl Iterator<Item = &Message<'a>> {
+        let (index, task) = (message.creation_index, message.task);
+        self.messages.values().filter(move |other| {
+            other.creation_index == index || (task.is_some() && other.task == task)
+        })
+    }
+
     fn find_task_peer(&self, task: TaskId, agent: AgentId) -> Option<AgentId> {
         let request = self.find_task_request(task)?;
         if request.sender.id == agent { request.recipient } else { Some(request.sender.id) }
@@ -93,7 +109,7 @@ impl Message<'_> {
     }
 }
 
-fn get_identifier(address: &Address) -> Option<AgentId> {
+pub(super) fn get_identifier(address: &Address) -> Option<AgentId> {
     let Address::Identifier { id, .. } = *address else { return None };
     Some(id)
 }
