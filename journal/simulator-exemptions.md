@@ -44,6 +44,7 @@ No task may change over 2 s after its deadline, and none may be open beyond it a
 
 The [scenarios](../docs/simulator.md#scenarios) cover what the known bugs needed and no seed did. Their first failures were
 the driver's: it reused a key that was still live. Its first wait for the broadcast's retention, 200 s, was below the minimum of 10 minutes.
+They then found [26.3](bugs/26.3-restore-revives-earlier-outcome.md), whose exemption is `OutcomeOfEarlierSend`. 420 seeds take about 70 s of CPU time.
 
 ## Tests that had been loosened
 
@@ -53,6 +54,6 @@ the driver's: it reused a key that was still live. Its first wait for the broadc
 | `6a0ce2f` | `each_agent_reattaches_on_its_own_link_after_a_hub_wipe` | Keeps its extra second. After the first, all 50 agents are attached, but only 49 have their own link. |
 | `6a0ce2f` | `backup_from_between_a_recovery_and_its_import_sets_the_mail_fence` | Keeps its wait, which makes the fault happen. |
 | `4e28c97` | A move from a dead hub accepts either outcome. | Two scripted tests, `whole_node_leaves_a_dead_hub_*`, each force one order and assert its outcome. |
-| `b0e06d0` | `frequent_counterexamples_are_found` | AGENTREAD |
+| `b0e06d0` | `frequent_counterexamples_are_found` | Searches for `AgentReadNeedsQuorum` again. |
 | `f4e4a02` | `rotations_expire_after_twice_the_notice_ttl_and_evidence_does_not` | Checks 9 s before the retention ends, not 59 s. It still waits two minutes, since a clock step counts after one. |
 | Several | Uses of `prevent_failover` | The move, two rotation tests and the misdated bulletin also run with a failover. The other tests do not. |

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use zoweave_client::types::Address;
+use zoweave_client::types::{Address, Outcome};
 use zoweave_protocol::{AgentId, Instant, MessageId, Settings, TaskId};
 
 use crate::history::Record;
@@ -25,6 +25,7 @@ pub(super) struct Message<'a> {
     pub creation_index: usize,
     pub created_at: Instant,
     pub submitted_at: Instant,
+    outcome: Option<&'a Outcome>,
 }
 
 impl<'a> MessageModel<'a> {
@@ -55,8 +56,12 @@ impl<'a> MessageModel<'a> {
                     creation_index,
                     created_at: time,
                     submitted_at: time,
+                    outcome: None,
                 };
                 self.messages.insert(index, message);
+            }
+            Observation::MessageFinished { message, ref outcome } => {
+                self.messages.entry(message).and_modify(|message| message.outcome = Some(outcome));
             }
             Observation::MessageSubmitted { message, .. } => {
                 self.messages.entry(message).and_modify(|message| message.submitted_at = time);
@@ -85,6 +90,14 @@ impl<'a> MessageModel<'a> {
         self.messages.values().filter(move |other| {
             other.creation_index == index || (task.is_some() && other.task == task)
         })
+    }
+
+    /// Whether an earlier message with the same sender and id ended with `outcome`.
+    pub fn has_earlier_outcome(&self, index: MessageIndex, outcome: &Outcome) -> bool {
+        let sender = self.get_message(index).sender.id;
+        self.messages
+            .range(..index)
+            .any(|(_, earlier)| earlier.sender.id == sender && earlier.outcome == Some(outcome))
     }
 
     fn find_task_peer(&self, task: TaskId, agent: AgentId) -> Option<AgentId> {

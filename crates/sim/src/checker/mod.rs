@@ -100,12 +100,14 @@ pub(crate) fn check_records<'a>(
     ];
     for record in records {
         for (property, check) in &mut checks {
-            let result = check.check_record(model, record);
-            result.map_err(|detail| Violation {
-                property: *property,
-                time: record.time,
-                detail,
-            })?;
+            if let Err(detail) = check.check_record(model, record)
+                && !model.apply_exemption(
+                    Exemption::OutcomeOfEarlierSend,
+                    model.is_revived_outcome(record),
+                )
+            {
+                return Err(Violation { property: *property, time: record.time, detail });
+            }
         }
         model.apply_record(record);
     }

@@ -29,6 +29,7 @@ fn restore_that_is_detected_after_a_catch_up_justifies_a_group_restore_alert() {
         |hub| Observation::Restored { host: Host::Hub(hub), backup: Backup::default() };
     for is_detected_late in [false, true] {
         let mut observations = vec![
+            Observation::Started { host: Host::Hub(0) },
             build_restore(1),
             build_alert(1, AlertKind::HubRestored, ""),
             Observation::CaughtUp { hub: 1, home: simulation.hub_id(0) },
@@ -36,7 +37,7 @@ fn restore_that_is_detected_after_a_catch_up_justifies_a_group_restore_alert() {
             build_alert(0, AlertKind::ColdStart, "2 cosigners were restored together"),
         ];
         if is_detected_late {
-            observations.swap(1, 2);
+            observations.swap(2, 3);
         }
         assert_eq!(check_observations(&simulation, observations).is_ok(), is_detected_late);
     }
