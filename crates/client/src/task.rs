@@ -27,8 +27,16 @@ pub struct Task(Arc<Shared>);
 /// How a handle was created.
 pub(crate) enum Origin {
     Opened,
-    Resumed { consumer: Name },
-    Worker { deadline: Instant, redelivers: bool, is_redelivered: bool, attempt: u32 },
+    Resumed {
+        consumer: Name,
+    },
+    Worker {
+        deadline: Instant,
+        redelivers: bool,
+        is_redelivered: bool,
+        attempt: u32,
+        send_id: SendId,
+    },
 }
 
 struct Shared {
@@ -116,7 +124,8 @@ impl Task {
             .take_if(|id| request.reply_to.is_none_or(|reply_to| reply_to == *id));
         request.reply_to = request.reply_to.or(answered_id);
         let retry_timeout = match self.0.origin {
-            Origin::Worker { deadline, attempt, .. } => {
+            Origin::Worker { deadline, attempt, send_id, .. } => {
+                request.request_send_id = Some(send_id);
                 request.attempt = Some(attempt);
                 deadline - Instant::now()
             }

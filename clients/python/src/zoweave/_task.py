@@ -188,12 +188,14 @@ class WorkerTask(AsyncTask):
         self._retry_deadline = time.monotonic() + request.compute_lifetime()
         self._is_redelivered = request.redelivered
         self._attempt = request.attempt
+        self._request_send_id = request.send_id
         self._asked_ids: set[str] = set()
         self._unconfirmed_question_count = 0
         self._retained_ids: set[str] = set()
 
     async def _submit_update(self, request: JsonObject, headers: Mapping[str, str]) -> str:
         request["attempt"] = self._attempt
+        request["request_send_id"] = self._request_send_id
         if request["state"] not in _QUESTION_STATES:
             return await super()._submit_update(request, headers)
         self._unconfirmed_question_count += 1
