@@ -30,7 +30,7 @@ def spawn_command(node, *arguments):
 def start_task(cluster):
     node, peer, address = start_pair(cluster)
     task = node.open_task("alice", address, "job")
-    assert peer.receive_texts(30_000) == ["job"]
+    assert peer.receive_texts(30_000, own_tasks=False) == ["job"]
     return node, peer, task
 
 
@@ -52,10 +52,10 @@ def test_command_answers_the_question_that_was_read(cluster):
     node.stop()
     node.start().wait_until_ready()
     node.run_command("task", "update", task["id"], "answer")
-    assert peer.receive_messages(30_000)[0]["reply_to"] == first_id
+    assert peer.receive_messages(30_000, own_tasks=False)[0]["reply_to"] == first_id
     assert get_question_id(node, task) == second_id
     node.run_command("task", "update", task["id"], "answer")
-    assert peer.receive_messages(30_000)[0]["reply_to"] == second_id
+    assert peer.receive_messages(30_000, own_tasks=False)[0]["reply_to"] == second_id
     assert get_question_id(node, task) is None
 
 
@@ -71,7 +71,7 @@ def test_model_answers_only_the_question_that_it_read(cluster, uses_inbox):
     second_id = ask_question(node, peer, task, "payer")
     for text, expected_id in [("answer", first_id), ("correction", None)]:
         server.call_tool("update_task", task_id=task["id"], text=text)
-        assert peer.receive_messages(30_000)[0].get("reply_to") == expected_id
+        assert peer.receive_messages(30_000, own_tasks=False)[0].get("reply_to") == expected_id
     assert get_question_id(node, task) == second_id
 
 
@@ -84,14 +84,17 @@ def test_repetition_of_an_unconfirmed_update_sends_nothing(cluster):
     command = ["task", "update", task["id"], "input", *options.split()]
     wait_until(lambda: node.run_command(*command, check=False).returncode == 0, "the update")
     node.run_command("task", "update", task["id"], "last")
-    assert [peer.receive_texts(30_000, max_in_flight=1) for _ in range(2)] == [["input"], ["last"]]
+    texts = []
+    while len(texts) < 2:
+        texts += wait_until(lambda: peer.receive_texts(own_tasks=False), "an update", 90)
+    assert texts == ["input", "last"]
 
 
 def test_calls_end_while_the_hubs_are_down(cluster):
     node, peer, address = start_pair(cluster)
     server = Server(spawn_command(node, "mcp", "alice"))
     command = spawn_command(node, "task", "open", "--from=alice", address, "job", "--wait")
-    task = peer.receive_messages(30_000)[0]["task"]
+    task = peer.receive_messages(30_000, own_tasks=False)[0]["task"]
     peer.update_task("bob", task, "progress")
     assert "progress" in command.stdout.readline()
     kill_processes(cluster.hubs)
@@ -115,7 +118,7 @@ def test_unverifiable_late_reply_hides_no_other_message(cluster):
     own_address = node.get_agent("alice")["address"]
     server = Server(spawn_command(node, "mcp", "alice"))
     call_id = server.start_call("send_request", to=address, text="", wait_seconds=50)
-    [request] = peer.receive_messages(30_000)
+    [request] = peer.receive_messages(30_000, own_tasks=False)
     server.cancel_call(call_id)
     peer.send_message("bob", own_address, "", queue=request["reply_queue"], reply_to=request["id"])
     node.wait_for_inbox(1)
