@@ -51,6 +51,7 @@ Saturation reproduces it, because key traffic passes queued messages. With 8,000
 **So the scenario still fails there**, and will with nodes 300 ms from their hub. The second row is the rate times the confirmation time, once for the kill and once for
 the takeover. No other process can know whether a confirmation in transit arrived, so at 100 messages a second a round trip of 300 ms uses up the 30 failures that are allowed.
 Under saturation, most of those claims probably had no confirmation yet. A primary that told the next process its last confirmed version could save them. That is not built.
+The later fix of [7.13](bugs/7.13-unoffered-claims-fail.md) takes the third option, with the open claims in the primary's memory.
 
 The unchanged scenario showed no gain. It saturates 8 cores in builds without link-time optimization, and all four runs failed: `d4bbb304` delivered 99.2% and 98.1% at a median
 latency of 0.9 s, and `c754634b` 98.2% and 96.9% at 1.7 s. The runs did not alternate, and we have not traced the higher latency. In the last run, 122 failed messages had reached

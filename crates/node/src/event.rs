@@ -43,6 +43,10 @@ pub enum Event {
     AttachmentReplaced {
         agent: AgentId,
     },
+    /// Another process has logged in with the attached agent's current key, and may take over.
+    MailboxContested {
+        agent: AgentId,
+    },
     /// The session log needs all of the agent's claims.
     ClaimsRequired {
         agent: AgentId,

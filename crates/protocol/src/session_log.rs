@@ -7,6 +7,8 @@ use crate::{AgentId, DecryptionKey, MessageId, Name, StateVersion, Timestamp, co
 
 /// Keeps an entry below 1 MiB, so that it always travels and is stored whole.
 pub const MAX_CLAIM_COUNT: usize = 32_768;
+/// For each agent.
+pub const MAX_OPEN_CLAIM_COUNT: usize = 8192;
 
 /// A message that a node has claimed or failed, or a task that it has opened. Claims sort by expiry.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -52,6 +54,24 @@ pub struct SessionEntry {
     /// [`LoggedClaim::authenticate_delivery`] of the recent claims that a consumer has acknowledged.
     /// Only the primary keeps them, in memory.
     pub deliveries: Vec<LoggedClaim>,
+    /// Only the primary keeps them, in memory. [`Self::merge`] ignores them.
+    pub open_claims: OpenClaimChanges,
+}
+
+/// Changes to the set of an agent's claims that have not ended.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenClaimChanges {
+    /// The version counter of the epoch's previous report. If absent, `changes` apply to the empty set.
+    pub base_counter: Option<u64>,
+    /// Each claim's digest, with its holder, or with `None` if it has ended.
+    pub changes: Vec<([u8; 16], Option<ClaimHolder>)>,
+}
+
+/// Identifies the consumer of an open claim, and the claimed send, to the agent's node.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClaimHolder {
+    pub consumer_digest: [u8; 8],
+    pub send_digest: [u8; 8],
 }
 
 impl SessionEntry {

@@ -268,8 +268,12 @@ impl Sessions {
                 let deliveries = self.deliveries.list_deliveries(agent);
                 let mut logged = (views.read_entry(context, home, agent))
                     .map(|entry| SessionEntry { deliveries, ..entry });
-                if let Some(logged) = logged.as_mut().filter(|_| !is_entry_relevant) {
-                    logged.mail_fence = node.fence;
+                match &mut logged {
+                    Some(logged) if is_entry_relevant => {
+                        logged.open_claims = self.open_claims.list_claims(agent, logged.version)
+                    }
+                    Some(logged) => logged.mail_fence = node.fence,
+                    None => {}
                 }
                 let claim_count = logged.as_ref().map_or(0, |logged| logged.claims.len());
                 context.io.budget.charge(LOGIN_VERDICTS, Cost::of_rows(claim_count));

@@ -19,6 +19,7 @@ mod link_checks;
 mod login_grants;
 mod logins;
 mod nodes;
+mod open_claims;
 mod probes;
 mod registrations;
 mod reports;
@@ -60,6 +61,7 @@ pub struct Sessions {
     /// By home hub.
     groups: HashMap<HubId, GroupSessions>,
     deliveries: RecentDeliveries,
+    open_claims: open_claims::OpenClaims,
     limiter: Limiter,
     login_grants: LoginGrants,
     /// By invitation, and by whether the login claims an emergency.

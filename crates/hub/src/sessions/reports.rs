@@ -36,6 +36,7 @@ impl Sessions {
             {
                 versions.push((agent, version));
                 self.deliveries.add_deliveries(agent, std::mem::take(&mut report.entry.deliveries));
+                self.open_claims.apply_report(agent, &mut report.entry);
                 batch = self.append_report(context, views, home, report, is_urgent);
             }
         }

@@ -303,7 +303,7 @@ impl SessionLog {
             claims,
             horizon: head.horizon,
             mail_fence,
-            deliveries: Vec::new(),
+            ..SessionEntry::default()
         })
     }
 

@@ -159,6 +159,20 @@ impl Identity {
         self.sessions.report_delivery(context, id, delivery);
     }
 
+    /// Records that a consumer has acknowledged the imported `claim`.
+    pub fn record_lost_delivery(&mut self, context: &mut Context, id: AgentId, claim: LoggedClaim) {
+        self.sessions.record_lost_delivery(&mut context.io.store, id, claim);
+        self.report_delivery(context, id, claim);
+    }
+
+    pub fn open_claims(&self) -> &sessions::OpenClaims {
+        &self.sessions.open_claims
+    }
+
+    pub fn open_claims_mut(&mut self) -> &mut sessions::OpenClaims {
+        &mut self.sessions.open_claims
+    }
+
     /// See [`Sessions::has_lost_delivery`].
     pub fn has_lost_delivery(&self, context: &Context, id: AgentId, claim: LoggedClaim) -> bool {
         self.sessions.has_lost_delivery(&context.io.store, id, claim)
@@ -306,8 +320,11 @@ impl Identity {
                 Ok(()) => self.sessions.schedule(agent),
                 Err(error) => self.cancel_rotation(context, agent, error.clone()),
             },
-            Event::AgentRecovered { agent, has_raised_alert: true } => {
-                self.sessions.record_recovery_alert(&mut context.io.store, agent)
+            Event::AgentRecovered { agent, has_raised_alert } => {
+                self.sessions.open_claims.discard_imported_claims(agent);
+                if has_raised_alert {
+                    self.sessions.record_recovery_alert(&mut context.io.store, agent)
+                }
             }
             Event::PeerDuplicitous { agent } if self.keys.get(agent).is_some() => {
                 self.sessions.detach(context, agent);

@@ -244,7 +244,13 @@ impl Pipeline {
                 self.outbox.resend_from_agent(agent);
                 self.inbox.handle_attach(services, agent);
             }
-            Event::StopRequested => self.receiver.answers.release_all_answers(),
+            Event::MailboxContested { agent } => {
+                self.inbox.contests.suspend_claims(agent, services.now().monotonic)
+            }
+            Event::StopRequested => {
+                self.receiver.answers.release_all_answers();
+                self.outbox.handle_stop(services.store_mut());
+            }
             Event::AgentKeysAdded { agent } => {
                 self.transmitter.sealing.sealer.discard_keys();
                 self.outbox.skip_empty_resealing(services, agent);

@@ -103,6 +103,8 @@ impl CauseCheck {
             }),
             SenderRestored => {
                 model.get_host(Host::Node(sender.node)).restore_index > message.creation_index
+// Without its entry, a crashed node cannot exclude a rollback past a cancellation.
+|| (message.task.is_none() && model.log.has_incomplete_import(sender.id))
             }
             // A task ends with the reason of a failed message in either direction.
             OutcomeUnknown => {

@@ -152,6 +152,9 @@ impl Controller {
             }
         };
         context.raise_alert(AlertKind::Clone, Some(self.id()), detail.to_owned());
+        if key == CloneKey::Current {
+            context.emit(Event::MailboxContested { agent: self.id() });
+        }
         if key == CloneKey::Current && self.admit_forced_rotation(now) {
             self.request_rotation(
                 RotationRequest { is_emergency: true, ..Default::default() },

@@ -107,6 +107,10 @@ impl Sessions {
             && store.get(&IMPORTED_CLAIMS, &(id, claim.digest)) == Some((claim.expires_at, true))
     }
 
+    pub fn record_lost_delivery(&self, store: &mut Store, id: AgentId, claim: LoggedClaim) {
+        store.put(&IMPORTED_CLAIMS, &(id, claim.digest), &(claim.expires_at, true));
+    }
+
     pub fn get_imported_expiry(
         &self,
         store: &Store,
@@ -162,6 +166,11 @@ impl Sessions {
         }
         let mut entry = entry.unwrap_or(SessionEntry { mail_fence: fence, ..Default::default() });
         let io = &mut *context.io;
+        self.open_claims.import_claims(
+            io.now.monotonic,
+            id,
+            std::mem::take(&mut entry.open_claims),
+        );
         entry.merge(self.take_imported_entry(io, id));
         entry.normalize_claims();
         entry.deliveries.sort_unstable();
@@ -220,7 +229,7 @@ impl Sessions {
         let claims = (store.scan_prefix(&IMPORTED_CLAIMS, &id, limit).into_iter())
             .map(|((_, digest), (expires_at, _))| LoggedClaim { expires_at, digest });
         let (version, claims) = (self[id].version, claims.collect());
-        SessionEntry { version, claims, horizon, mail_fence, deliveries: Vec::new() }
+        SessionEntry { version, claims, horizon, mail_fence, ..SessionEntry::default() }
     }
 
     /// Returns false if the step's budget ends first.

@@ -6,6 +6,7 @@ mod imports;
 mod issued_versions;
 mod login;
 mod notices;
+mod open_claims;
 mod reattachment;
 mod session;
 mod versions;
@@ -27,6 +28,7 @@ use self::grants::{GrantState, LoginQueue};
 use self::imports::Import;
 pub use self::imports::MAIL_FENCES;
 pub use self::login::{LOGIN_RETRY_DELAY, LOGIN_TIMEOUT, LoginDraft};
+pub use self::open_claims::OpenClaims;
 pub use self::session::{Attachment, SentLogin, Session};
 use self::session::{Obstacle, State};
 use super::keys::{Controller, Keys};
@@ -55,6 +57,7 @@ pub struct Sessions {
     collected_entries: HashMap<AgentId, Option<SessionEntry>>,
     /// The agents that have recovered.
     imports: HashMap<AgentId, Import>,
+    pub open_claims: OpenClaims,
     /// Whether a caller waits for the confirmation of an unreported version.
     confirmation: Confirmation,
     notice_checks: notices::NoticeChecks,
@@ -199,6 +202,7 @@ impl Sessions {
         if let State::Attached(attachment) = std::mem::take(&mut self.sessions[&id].state) {
             self.sessions[&id].last_notice = Some(Box::new(attachment.notice));
             self.unsent_reports.swap_remove(&id);
+            self.open_claims.handle_detach(id);
             context.emit(Event::AgentDetached { agent: id });
         }
         self.timers.cancel(&Timer::Login(id));

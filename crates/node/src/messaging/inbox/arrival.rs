@@ -123,13 +123,18 @@ impl Inbox {
         accepted: AcceptedMessage,
     ) -> Option<Disposition> {
         let recipient_sequence_number = accepted.content.recipient_sequence_number;
-        let may_have_been_processed = may_have_lost_claim(
-            services,
-            key,
-            recipient_sequence_number,
-            accepted.content.send,
-            accepted.header.expires_at,
-        );
+        let mut send = RecordedSend::new(accepted.content.send, accepted.header.expires_at);
+        let resumption = (self.find_resumption(services, key, send.id, accepted.header.expires_at))
+            .filter(|_| find_arrival_failure(services, key, &accepted).is_none());
+        self.schedule_resumption_check(services, key);
+        let may_have_been_processed = resumption.is_none()
+            && may_have_lost_claim(
+                services,
+                key,
+                recipient_sequence_number,
+                accepted.content.send,
+                accepted.header.expires_at,
+            );
         let reason = if may_have_been_processed {
             Some(FailureReason::OutcomeUnknown)
         } else {
@@ -147,7 +152,6 @@ impl Inbox {
         if exceeds_limit {
             return Some(build_limit_rejection(&accepted));
         }
-        let mut send = RecordedSend::new(accepted.content.send, accepted.header.expires_at);
         if let Some(finished) = expired_record {
             send.replaced_until = finished.expires_at.max(finished.send.replaced_until);
             delete_record(services.store_mut(), key, &finished);

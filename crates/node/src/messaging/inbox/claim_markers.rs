@@ -9,6 +9,7 @@ use zoweave_protocol::session_log::LoggedClaim;
 use zoweave_protocol::{FailureReason, SendId, Timestamp};
 
 use super::logged_claims::may_have_lost_claim;
+use super::resumed_claims::report_claim_end;
 use super::tables::{InboxKey, InboxMessage, UNFINISHED};
 use crate::messaging::outbox::marker_quota::{MarkerKind, try_charge_marker};
 use crate::messaging::services::Services;
@@ -94,6 +95,7 @@ pub fn list_outcome_markers(services: &Services, receipt: &Receipt) -> Vec<Logge
 
 /// Reports that a claimed message returns to its queue. The caller stores `message`.
 pub(super) fn report_release(services: &mut Services, key: InboxKey, message: &mut InboxMessage) {
+    report_claim_end(services, key, message);
     // A recovery ends every task, and fails each message that a handler may have started.
     if message.is_claimed()
         && message.copy.task.is_none()

@@ -9,6 +9,7 @@ use zoweave_runtime::Store;
 use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::consumers::Offer;
+use super::resumed_claims::{Resumption, take_imported_claim};
 use super::sender_checks::{SenderStatus, check_sender};
 use super::tables::{InboxKey, InboxMessage, State, UNFINISHED};
 use super::{Inbox, queue_receipt};
@@ -16,6 +17,7 @@ use crate::messaging::services::Services;
 use crate::pins::SenderRejection;
 
 const CLAIM_JOB: Job = Job("claims");
+const RESUMPTION_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Inbox {
     /// Claims up to the consumer's demand.
@@ -68,7 +70,10 @@ impl Inbox {
                 services.identity.prioritize_attach(agent);
                 continue;
             }
-            if share == 0 || self.get_first_ready(agent, &queue).is_none() {
+            if share == 0
+                || self.contests.suspensions.contains(&agent)
+                || self.get_first_ready(agent, &queue).is_none()
+            {
                 continue;
             }
             for _ in 0..share {
@@ -164,6 +169,16 @@ impl Inbox {
         if let Some(reason) = self.find_failure_reason(services, key, &message) {
             return self.fail_message(services, key, message, reason);
         }
+        let resumption =
+            self.find_resumption(services, key, message.send.id, message.copy.expires_at);
+        let name = match &resumption {
+            Some(Resumption::Ready(holder)) => holder,
+            Some(Resumption::Pending) => {
+                let deadline = services.now().monotonic + RESUMPTION_CHECK_INTERVAL;
+                return self.delay_message(services, key, &mut message, deadline);
+            }
+            None => name,
+        };
         let is_valid = match check_sender(services, key, &message) {
             SenderStatus::Valid { .. } => true,
             SenderStatus::Pending => return self.postpone_claim(services, key, &mut message),
@@ -212,15 +227,23 @@ impl Inbox {
         let state = State::Claimed { consumer: name.clone(), lease };
         let position = *message.position.get_or_insert_with(|| self.allocate_position());
         self.set_state(services.store_mut(), key, &mut message, state);
-        self.streams.add_unseen_claim(key, &message);
+        match resumption {
+            Some(_) => self.streams.add_loaded_claim(key, &message),
+            None => self.streams.add_unseen_claim(key, &message),
+        }
         self.overdue_settlements.remove_message(key);
         self.acquire_task(services, key, &message, name, lease);
         let version = self.report_claim(services, key, &message);
         let now = services.now().monotonic;
         self.confirmation_timer.record_claim(key.agent, version, now);
+        if resumption.is_some() {
+            take_imported_claim(services, key);
+            self.reported_claim_versions.insert(key.agent, version);
+        }
         if let Some(consumer) = self.consumers.get_mut(name) {
             consumer.claims.entry(position).and_modify(|claim| claim.since = Some(now));
-            consumer.offers.insert(position, Offer { key, unseen_version: Some(version) });
+            let unseen_version = resumption.is_none().then_some(version);
+            consumer.offers.insert(position, Offer { key, unseen_version });
         }
     }
 }

@@ -16,13 +16,16 @@ use super::settle::CONFIRMATION_TIMEOUT;
 use super::tables::{InboxKey, Lease, TaskStream};
 
 /// One for each agent of a very large node.
-const MAX_CONSUMER_COUNT: usize = 131_072;
+pub(super) const MAX_CONSUMER_COUNT: usize = 131_072;
 /// A consumer that has not polled for this long loses the claims that it has not seen. If it has no
 /// others and owns no task, it is removed.
 pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The node must run this long past a lease's end, so that a call which arrived while the node was
 /// paused is read before the consumer counts as dead.
 const LEASE_GRACE_PERIOD: Duration = Duration::from_millis(500);
+/// The minimum lease of a consumer that has not called since the store was copied. It may still be
+/// connecting to another copy, which can resume its claims only if this one has not failed them.
+const MIN_COPIED_LEASE: Duration = Duration::from_secs(20);
 /// Bounds the checks of a lease that is about to expire while its clock is stopped.
 const MIN_LEASE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -93,6 +96,7 @@ pub(super) struct Consumer {
     /// On the [`LeaseClock`]. Absent until the flush after the consumer's last call.
     lease_started_at: Option<Duration>,
     next_lease_check_at: Instant,
+    min_lease: Duration,
 }
 
 pub(super) struct Subscription {
@@ -151,8 +155,13 @@ impl Consumers {
     }
 
     /// Gives the consumers of the claims in the store a full lease in which to return.
-    pub fn start_leases(&mut self, now: Instant) {
-        self.consumers.values_mut().for_each(|consumer| consumer.renew_lease(now));
+    pub fn start_leases(&mut self, now: Instant, is_store_copied: bool) {
+        for consumer in self.consumers.values_mut() {
+            consumer.renew_lease(now);
+            if is_store_copied && !consumer.claims.is_empty() {
+                consumer.min_lease = MIN_COPIED_LEASE;
+            }
+        }
         self.schedule_all();
     }
 
@@ -183,7 +192,8 @@ impl Consumers {
         }
         self.running_leases.insert(name.clone());
         let elapsed = self.lease_clock.elapsed();
-        let duration = Duration::from_millis(consumer.lease.duration_ms) + LEASE_GRACE_PERIOD;
+        let duration = Duration::from_millis(consumer.lease.duration_ms).max(consumer.min_lease)
+            + LEASE_GRACE_PERIOD;
         let remaining =
             (*consumer.lease_started_at.get_or_insert(elapsed) + duration).saturating_sub(elapsed);
         consumer.next_lease_check_at = now + remaining.max(MIN_LEASE_CHECK_INTERVAL);
@@ -497,7 +507,7 @@ impl Consumer {
     }
 
     fn renew_lease(&mut self, now: Instant) {
-        (self.last_call_at, self.lease_started_at) = (now, None);
+        (self.last_call_at, self.lease_started_at, self.min_lease) = (now, None, Duration::ZERO);
     }
 
     pub fn needs_lease(&self) -> bool {

@@ -9,6 +9,7 @@ use zoweave_protocol::{AgentId, StateVersion, Timestamp};
 use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::claim_markers::{list_claim_markers, list_outcome_markers, list_release_overrides};
+use super::resumed_claims::report_open_claim;
 use super::tables::{FINISHED, InboxKey, InboxMessage, UNFINISHED};
 use super::{Inbox, build_outcome_receipt};
 use crate::messaging::outbox::{FactKey, read_logged_facts};
@@ -113,6 +114,7 @@ impl Inbox {
         key: InboxKey,
         message: &InboxMessage,
     ) -> StateVersion {
+        report_open_claim(services, key, message);
         let has_overtaken =
             message.is_task_update() && self.streams.has_earlier_unclaimed(key, message);
         for marker in list_claim_markers(services, key, message, has_overtaken) {

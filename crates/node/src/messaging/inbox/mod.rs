@@ -10,6 +10,7 @@ mod claim_ahead;
 mod claim_markers;
 mod claims;
 mod consumers;
+mod contests;
 mod credit;
 mod dead_letters;
 mod lease_clock;
@@ -22,6 +23,7 @@ mod poll;
 mod probes;
 mod pruning;
 mod queues;
+mod resumed_claims;
 mod send_comparison;
 mod sender_checks;
 mod settle;
@@ -41,6 +43,7 @@ use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::{
     AgentId, Failure, Instant, MessageId, Name, SendId, StateVersion, TaskId, Timestamp,
 };
+use zoweave_runtime::store::RestoreMark;
 use zoweave_runtime::{RequestId, Store, Timers};
 
 use self::accounts::{Accounts, build_finished_account};
@@ -48,6 +51,7 @@ use self::claim_ahead::ConfirmationTimer;
 pub(super) use self::claim_markers::list_outcome_markers;
 pub use self::claims::read_claims;
 use self::consumers::{Claim, Consumers};
+use self::contests::Contests;
 use self::credit::WithheldCredit;
 use self::logged_claims::ClaimCollections;
 use self::mailbox_barriers::MailboxBarriers;
@@ -72,6 +76,8 @@ use super::transport::Receipt;
 use super::usage::Usage;
 use crate::command::InboxCommand;
 
+const RESTORE_MARK: RestoreMark = RestoreMark::new("leases");
+
 pub(super) struct Inbox {
     accounts: Accounts,
     gaps: Gaps,
@@ -86,13 +92,20 @@ pub(super) struct Inbox {
     unused_queues: UnusedQueues,
     sweeps: Sweeps,
     withheld_credit: WithheldCredit,
-    /// For each agent that had claims at its latest attach, the version that reports them again.
+    /// The latest version that reports an agent's stored or resumed claims again.
     reported_claim_versions: HashMap<AgentId, StateVersion>,
     pub claim_collections: ClaimCollections,
     confirmation_timer: ConfirmationTimer,
     /// The unfinished messages that were dead letters.
     retried_messages: BTreeSet<InboxKey>,
     consumers: Consumers,
+    /// When each consumer first polled with another process's cursor, which shows that it has kept its
+    /// memory. The earliest is first.
+    reconnected_consumers: HashMap<Name, Instant>,
+    /// When each arrived message stops waiting for the consumer of its imported claim.
+    resumption_timers: Timers<InboxKey>,
+    pub contests: Contests,
+    has_restore_mark: bool,
     settlements: Settlements,
     overdue_settlements: OverdueSettlements,
     next_body_number: u64,
@@ -134,6 +147,10 @@ impl Inbox {
             confirmation_timer: ConfirmationTimer::default(),
             retried_messages: BTreeSet::new(),
             consumers: Consumers::default(),
+            reconnected_consumers: HashMap::default(),
+            resumption_timers: Timers::new(),
+            contests: Contests::default(),
+            has_restore_mark: RESTORE_MARK.is_set(store),
             settlements: Settlements::default(),
             overdue_settlements: OverdueSettlements::default(),
             next_body_number,
@@ -164,7 +181,7 @@ impl Inbox {
                 }
             }
         }
-        inbox.consumers.start_leases(now);
+        inbox.consumers.start_leases(now, inbox.has_restore_mark);
         inbox
     }
 
@@ -205,6 +222,7 @@ impl Inbox {
 
     pub fn handle_attach(&mut self, services: &mut Services, agent: AgentId) {
         self.mailbox_barriers.reset_barriers(agent, services.now().monotonic);
+        self.contests.handle_attach(agent);
         // A report of an earlier epoch may have been lost, although a later version is confirmed.
         for key in self.consumers.list_claims(agent) {
             if let Some(message) = self.get_unfinished(services.store(), key) {
@@ -249,10 +267,17 @@ impl Inbox {
     }
 
     pub fn flush(&mut self, services: &mut Services) {
+        if std::mem::take(&mut self.has_restore_mark) {
+            RESTORE_MARK.clear(services.store_mut());
+        }
+        while let Some(agent) = self.contests.suspensions.pop_due(services.now().monotonic) {
+            self.consumers.notify_subscribers(agent, |_| true);
+        }
         self.prune_expired(services);
         self.prune_dead_letters(services);
         self.prune_task_results(services);
         self.continue_sweeps(services);
+        self.fail_unresumed_messages(services);
         self.resume_pending_checks(services.now().monotonic);
         self.requeue_delayed_messages(services);
         self.fail_requests_of_unused_queues(services);
@@ -272,6 +297,8 @@ impl Inbox {
             self.dead_letter_expiry.next_timeout(),
             self.result_expiry.next_timeout(),
             self.delays.next(),
+            self.resumption_timers.next(),
+            self.contests.suspensions.next(),
             self.pending_checks.next_timeout(),
             self.unused_queues.next_timeout(),
         ];
@@ -371,6 +398,7 @@ impl Inbox {
         message: &mut InboxMessage,
         result: Result<(), Failure>,
     ) {
+        resumed_claims::report_claim_end(services, key, message);
         self.remove_from_indexes(services.store(), key, message);
         self.accounts.release_message(key, &message.copy);
         services.store_mut().delete(&UNFINISHED, &key);

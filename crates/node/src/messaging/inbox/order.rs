@@ -92,6 +92,7 @@ impl Inbox {
                         key,
                     );
                 }
+                self.schedule_resumption_check(services, key.with_id(id));
                 let disposition = Disposition::UnknownPredecessor(id);
                 queue_receipt(services, key, message.copy.expires_at, disposition);
             }
@@ -206,7 +207,9 @@ impl Inbox {
                 *latest_skipped_expiry = Some(expires_at).max(*latest_skipped_expiry);
                 expiry_chain.remove_first();
                 predecessor = expiry_chain.get_first().map(|(id, _)| id);
-            } else if was_claimed_in_order(services, key.with_id(id), expires_at) {
+            } else if was_claimed_in_order(services, key.with_id(id), expires_at)
+                && !self.may_resume_claim(services, key.with_id(id))
+            {
                 return None;
             } else {
                 break;

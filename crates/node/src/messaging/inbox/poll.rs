@@ -11,7 +11,7 @@ use zoweave_runtime::RequestId;
 
 use super::Inbox;
 use super::claims::is_claim_budget_exhausted;
-use super::consumers::{OpenPoll, Subscription};
+use super::consumers::{MAX_CONSUMER_COUNT, OpenPoll, Subscription};
 use super::tables::{InboxMessage, Lease, State, UNFINISHED};
 use crate::messaging::services::Services;
 
@@ -27,6 +27,12 @@ impl Inbox {
         let consumer = self.consumers.get(name);
         let has_latest_cursor = poll.cursor.is_some()
             && consumer.is_some_and(|consumer| consumer.cursor == poll.cursor);
+        if let Some(cursor) = poll.cursor.as_ref().filter(|_| !has_latest_cursor)
+            && !cursor.starts_with(&services.context.process_id.to_string())
+            && self.reconnected_consumers.len() < MAX_CONSUMER_COUNT
+        {
+            self.reconnected_consumers.entry(name.clone()).or_insert(services.now().monotonic);
+        }
         self.update_subscription(services, &poll)?;
         self.answer_poll(services, name, Vec::new());
         if poll.close {

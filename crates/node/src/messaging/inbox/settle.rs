@@ -14,6 +14,7 @@ use zoweave_protocol::{AgentId, FailureReason, Name, SendId, StateVersion};
 use zoweave_runtime::RequestId;
 use zoweave_runtime::scheduling::{Backoff, Waiters};
 
+use super::resumed_claims::{settle_imported_claim, take_imported_claim};
 use super::tables::{FINISHED, InboxKey, InboxMessage, State};
 use super::{Inbox, queue_outcome};
 use crate::identity::Agent;
@@ -84,6 +85,7 @@ impl Inbox {
                     let Some(version) = version.or(part.version) else { continue };
                     let is_claimed_again = |message: InboxMessage| matches!(message.state, State::Claimed { consumer, .. } if consumer == call.consumer);
                     if Some(version) <= confirmed_version {
+                        take_imported_claim(services, key);
                         call.statuses[index] = status;
                     } else if !self
                         .get_unfinished(services.store(), key)
@@ -122,9 +124,13 @@ impl Inbox {
             if agent.is_none() && !services.identity.has_all_agents() {
                 statuses[index] = SettleStatus::Unconfirmed;
             }
-            // An agent in a terminal state has no claims, and can attach only through a recovery.
-            if let Some(agent) =
-                agent.filter(|agent| services.get_terminal_reason(*agent).is_none())
+            // A retired or duplicitous agent never attaches. After a conflict, a recovery can resume
+            // the claims that the other process has reported as open.
+            if let Some(agent) = agent
+                && matches!(
+                    services.get_terminal_reason(agent),
+                    None | Some(FailureReason::Conflict)
+                )
             {
                 statuses[index] = SettleStatus::Unconfirmed;
                 let key = (InboxKey { agent, sender: key.sender, id: key.id }, key.send_id);
@@ -193,7 +199,11 @@ impl Inbox {
             call.unconfirmed_parts.insert(agent, part);
             return None;
         }
-        part.items.into_iter().for_each(|item| call.statuses[item.index] = item.status);
+        for item in part.items {
+            // A recovery may have followed the settlement.
+            take_imported_claim(services, item.key.0);
+            call.statuses[item.index] = item.status;
+        }
         if call.unconfirmed_parts.is_empty() {
             let call = self.settlements.remove(request)?;
             self.consumers.close_settlement(&call.consumer);
@@ -283,6 +293,16 @@ impl Inbox {
         name: &Name,
         settlement: Settlement,
     ) -> SettleStatus {
+        if self.may_resume_claim(services, key) {
+            self.gaps.notify_successors(key);
+        }
+        if let Some(status) = settle_imported_claim(services, (key, send_id), name, settlement)
+            && !services.store().contains(&FINISHED, &key)
+        {
+            // A queued copy finishes as delivered.
+            self.fail_if_invalid(services, key);
+            return status;
+        }
         let message = self.get_unfinished(services.store(), key);
         let Some(mut message) = message.filter(|message| message.send.matches_id(send_id)) else {
             return repeat_settlement(services, key, send_id, settlement);

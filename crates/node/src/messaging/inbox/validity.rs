@@ -115,6 +115,9 @@ impl Inbox {
             message.send.latest,
             message.copy.expires_at,
         ) && !is_still_released(services, key, message)
+            && self
+                .find_resumption(services, key, message.send.id, message.copy.expires_at)
+                .is_none()
             && !mutation::is_removed(Rule::ClaimChecksImports)
         {
             Some(FailureReason::OutcomeUnknown)
@@ -150,6 +153,19 @@ impl Inbox {
         self.finish_message(services, key, message, Err(failure));
     }
 
+    /// Fails an unclaimed message that must not be offered, and returns the reason.
+    pub(super) fn fail_if_invalid(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+    ) -> Option<FailureReason> {
+        let message =
+            self.get_unfinished(services.store(), key).filter(|message| !message.is_claimed())?;
+        let reason = self.find_failure_reason(services, key, &message)?;
+        self.fail_message(services, key, message, reason);
+        Some(reason)
+    }
+
     pub(super) fn continue_sweeps(&mut self, services: &mut Services) {
         const JOB: Job = Job("inbox sweep");
         while let Some((&agent, &start)) = self.sweeps.cursors.first_key_value()
@@ -160,11 +176,7 @@ impl Inbox {
             for &(key, _) in &rows {
                 self.sweeps.cursors.insert(agent, Bound::Excluded(key));
                 // The row is read again, since finishing a neighbor changes it.
-                if let Some(message) = self.get_unfinished(services.store(), key)
-                    && !message.is_claimed()
-                    && let Some(reason) = self.find_failure_reason(services, key, &message)
-                {
-                    self.fail_message(services, key, message, reason);
+                if self.fail_if_invalid(services, key).is_some() {
                     services.context.io.budget.charge(JOB, Cost::of_rows(8));
                 }
             }

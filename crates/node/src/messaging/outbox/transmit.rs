@@ -45,6 +45,7 @@ impl Outbox {
     pub fn record_recovery(&mut self, services: &mut Services, agent: AgentId) {
         // A clone that has attached and stopped causes the same verdict as a restore.
         self.record_possible_clone(agent);
+        self.record_recovery_bound(services.store_mut(), agent);
         let run_time = services.context.io.clock.run_time();
         services.store_mut().put(&RECOVERIES, &agent, &run_time);
     }

@@ -17,6 +17,7 @@ fn claim_that_is_newer_than_the_backup_becomes_a_dead_letter() {
     simulation.run_for(SETTLE_TIME);
 
     simulation.restore_host(BOB_NODE, &backup);
+    simulation.restart_consumer(1);
 
     assert_failed(&mut simulation, message, FailureReason::OutcomeUnknown, true);
     let [dead_letter] = list_dead_letters(&mut simulation, 1).try_into().unwrap();
