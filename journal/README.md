@@ -113,6 +113,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [simulator-design](simulator-design.md) | Making random faults find deep bugs |
 | [simulator-bugs](simulator-bugs.md) | What the simulator found |
 | [simulator-invariants](simulator-invariants.md) | Invariants, resource properties, and tests that failed once |
+| [lab-and-audit-exemptions](lab-and-audit-exemptions.md) | What the lab and the audit excuse |
 | [two-checkers](two-checkers.md) | Why the simulator and the lab keep their own checkers |
 | [lab](lab.md) | Checking the promises on real processes |
 | [fleet-runs](fleet-runs.md) | What runs on separate machines found |

@@ -8,31 +8,7 @@ The README's [known issues](../README.md#known-issues) rank them, and each [bug'
 [7.12](bugs/7.12-failures-on-a-starved-machine.md) was never reproduced, so its test has never failed.
 [4.13](bugs/4.13-memory-snapshot.md) has no test, and that of [2.12](bugs/2.12-fast-clock-runs-twice.md) needs a build of 0.2.
 
-## Unfinished fixes
-
-These commits are in the history, but their changes are not in the tree, because they fail tests. They hold the bugs' journal files and tests.
-A merge will not apply them again: start from the first one's tree, and apply the others' differences.
-
-| Commit | Content | State |
-|---|---|---|
-| `b71ca64b` | 7.5 to 7.8, 7.10, 7.12, 10.19, 13.5, 18.1, most of 20.x to 23.x, 26.1, parts of 4.4, 4.6 and 7.14; stricter checkers and new profiles | See below. Its last commit, which reclaims disk space earlier, is unverified. |
-| `4e469111` | The final form of 20.x, with wire snapshots and journal files | The first commit has an earlier draft. |
-| `8183c792` | The final form of 21.x | The first commit has an earlier draft. |
-| `15d92a09` | 2.2 and 7.13 | Never combined with the others. A sweep found an ordering bug in its first version. |
-
-Failures of the first commit's parent:
-
-- Seed 1899: a message stays claimed after both nodes were restored. Not traced.
-- Seed 1000000000064: an agent needs `--lost-rotations` without a restore of its node and group. Not traced.
-- Two wire snapshot tests, a fuzz seed, one test in `sender_checks.rs` and four in `test_client_commands.py`.
-- `inbox_drains_after_an_outage_of_the_consumer` fails at some earlier commits, since too little space comes back.
-
-The fix of 18.1 has a regression: a node rebuilt from its secret waits for a stopped hub that its agents have left, because `has_read_group`
-never accepts a failed home hub. The changed test of a forking invitation has lost its bound on published evidence.
-
 ## Failing seeds
-
-Seed 710001006 is bug 26.1. Seed 710002468 is the checker's mistake: it rejects a justified `cold_start`.
 
 On 0.2, at `a2d012f9`, 2 of 200,000 seeds failed. A seed replays only while the machines and the simulator are unchanged.
 Seed 305004653 was bug [4.12](bugs/4.12-failing-simulator-seeds.md).
@@ -87,4 +63,4 @@ The figures below are from 0.2.
 | No soak of two hours has run on the final code. A node's disk grows by 4.5 MiB an hour. | Pins are never evicted, since that would forget revocations. | |
 | Hub, node and runtime grew from 38,388 lines to 59,867, and from about 490 constants to 650, tests included. The goal was fewer lines and half the constants. | Views, the session log, tunnels, the ledger and task ownership are new. The checkers stay apart ([two-checkers.md](two-checkers.md)). | Merge the hub's and the node's transmitters. |
 | Random runs miss 13 of 57 rule removals within 10,000 seeds. | Each has a scripted test. | |
-| The walkthrough and the design review predate failover. Tunnels and tickets had no independent security review. | | |
+| The walkthrough and the design review predate failover. | | |

@@ -153,7 +153,7 @@ These were found by reading, and the figures are computed.
 | A dishonest home hub can keep its agents' rotations and evidence out of the broadcast. | The last option [above](#a-home-hubs-flood). |
 | A hub that fills its group's quota at the cosigners can keep its agents from moving. Each has a reserve of four events, but false verdicts make a node sign 64. | A notice in the verdict `Available`. |
 | A cosigner can add logs to another cosigner that is catching up, until the group's quota there is full. | Cosigners that verify the proofs in each proposal, so that a catch-up can require them. |
-| A hub can publish 64 false events per agent, half of them under an unlisted origin. For a page of 16,384 pins that exceeds the 256 MiB that a link may queue. | Flow control for the answers to a watch list. |
+| A hub can publish 64 false events per agent, half of them under an unlisted origin. A page of 1,024 pins fits into the 256 MiB that a link may queue, but 10,000 pins that are used at once ahead of their page do not. | Flow control for those entries. |
 | Envelopes that a hub sends before the receiver has handled the opening of the link wait in the strangers' queue, and the link's control frames behind them. | Authenticating hubs in the link's task. |
 | An allowed sender's key log and deduplication records count towards no [inbox account](inbox-accounts.md). | Durable counters per sender, and deletion of pins. |
 
@@ -168,7 +168,7 @@ We read the hub's side of these for what one dishonest member or node can make a
 |---|---|
 | One member could have every other promise the number `u64::MAX`. No view could follow, even after that member's removal. | Numbers have a limit that rises with the group's version. A limit from the clock would have let a wrong clock stop a group. |
 | A member could make itself the primary at another, and create any number of entries in its memory. | `group_bytes` bounds them. |
-| Each entry keeps 512 claims whatever the disk's share, so the quota's two million entries can take 24 GB. | Open, and stated in the docs. |
+| Each entry keeps 512 claims whatever the disk's share, so the quota's two million entries can take 24 GB. | Fixed: that minimum ends at `group_bytes`. |
 
 ## Receipt tokens, deliveries and single votes
 
@@ -193,3 +193,26 @@ Options for the deliveries:
 | **A MAC under the key that the recovery replaces** | Chosen: one BLAKE3 key derivation per acknowledgement, and no new field. A restored node derives that key when it adopts its log. Deliveries from before an earlier rotation end as `outcome_unknown`. |
 
 The simulator missed the hole because no fault altered an imported entry. `tamper_with_records` now does.
+
+## Tunnels, tickets and views
+
+A model that wrote none of it read the transit hub's code, the splice, tickets, invitation policies and direct revocations, the hub's access
+lists, `RequestEvents`, the node's standby links, and the hub's views except most of `roles.rs` and the failure detector. It did not read the relay's new frames.
+
+| Id | Party | Finding |
+|---|---|---|
+| [23.1](bugs/23.1-replies-exhaust-memory.md) | Any hub or invitation | Small requests for large replies exhaust a hub's memory within one step. |
+| [23.2](bugs/23.2-removed-hub-keeps-tunnels.md) | A removed hub | It keeps its tunnels, and the links that its tickets opened. |
+| [23.3](bugs/23.3-unbounded-view-state.md) | A member | Removed entries, listed agents and installed logs have no bound. A false loss or missing view lasts for ever. |
+| [23.4](bugs/23.4-policy-stalls-cosigner.md) | A home hub | A policy with millions of revocations stalls its cosigners. |
+
+All four are fixed. These were found sound:
+
+| Subject | Result |
+|---|---|
+| Tickets | The signature covers the home hub, the invitation and the member. The member checks its membership and both kinds of revocation. An invalid ticket ends its link, so it costs one check per handshake. |
+| Tunnel targets | The address comes from the federation file or the configuration, never from the client. A ticket reaches only its group. |
+| Direct revocations | They need the home hub's signature, and are limited to 4,096 per group. |
+| Panics | `group_serves_after_requests_with_extreme_values` sends 720 view requests with extreme numbers and unlisted hubs. None panicked, and the group served afterwards. Replies were only read. |
+
+Not fixed, and found by reading: at another member, a group's invitations share 16 accounts and one byte rate for tunnels, so one can slow another there.

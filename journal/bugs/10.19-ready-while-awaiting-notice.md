@@ -1,6 +1,6 @@
 # 10.19 A node is ready although its agents await a notice
 
-State: partly fixed
+State: fixed
 
 ## Found by
 
@@ -17,18 +17,14 @@ Only `attaching` and `recovering` counted as waiting.
 
 ## Fix
 
-A node that has an agent in `awaiting_notice` and no attached one is not ready, and says why.
+A node that has any agent in `awaiting_notice` is not ready, and says why.
 
 ## Tests
 
-In `crates/sim/tests/scripted/identity`: `node_is_not_ready_while_all_its_agents_await_a_notice`.
+In `crates/sim/tests/scripted/identity`: `node_is_not_ready_while_all_its_agents_await_a_notice` and `node_is_not_ready_while_one_of_its_agents_awaits_a_notice`.
 
 ## Cost
 
 `node status --wait` on such a node waits for the home hub.
 
-## Remaining
-
-While the home hub is away, `/readyz` still succeeds if one agent is in `awaiting_notice` and another is attached
-(`node_is_not_ready_while_one_of_its_agents_awaits_a_notice`). Counting that case is one condition in `agents/status.rs`, but
-one agent's emergency rotation or recovery would then take the whole node out of a load balancer until the hub returns.
+A load balancer that uses `/readyz` drops the whole node for that long, unless the agent moves.

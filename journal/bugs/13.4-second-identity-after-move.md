@@ -20,10 +20,12 @@ Only the hubs that the journal names were asked for agents. The log that showed 
 
 The node stores the hub that such a log names, and asks that hub's cosigners, which needs no invitation.
 
+The access list also names each hub that the node has joined, and creations wait for that list. No login is needed then.
+
 ## Tests
 
-`tests/regressions/test_restored_nodes.py`: `test_directory_from_before_a_move_creates_no_second_identity` (expected to fail if
-the agent has moved back).
+`tests/regressions/test_restored_nodes.py`: `test_directory_from_before_a_move_creates_no_second_identity`. Expected to fail:
+`test_move_that_the_old_hub_lost_creates_no_second_identity`.
 
 ## Cost
 
@@ -35,5 +37,5 @@ The first attempt noted the hubs at which an agent could get no link. An agent i
 
 ## Remaining
 
-After a directory's restore to before a move, creating a later agent's name still yields a second identity if no login has shown
-the move: directly after the start, or when none of the restored agents is at that hub.
+After a directory's restore to before a move, creating a later agent's name yields a second identity if no reachable hub still has
+the later access list, and no login has shown the move.

@@ -1,6 +1,6 @@
 # 13.5 A directory from before a move revives a revoked token
 
-State: partly fixed
+State: fixed
 
 ## Found by
 
@@ -19,9 +19,13 @@ The former hub's access list cleared the restore mark, although only the new gro
 The mark stays until the agents have attached, or for 30 s. If a login shows a move, it stays until the node has the new hub's
 list.
 
+The list now also names each hub that the node has joined. Such a hub without an invitation, from the list or from a login, counts as a restore, also
+after a rollback in place. The node reads that group's list [without an invitation](18.1-moved-agent-restricts-tokens.md), and named tokens neither send
+nor consume until then. The default token, and the time before any hub has named the move, are [3.6](3.6-restore-revives-access.md).
+
 ## Tests
 
-`tests/regressions/test_restored_nodes.py`: `test_directory_from_before_a_move_revives_no_token` (expected to fail in place).
+`tests/regressions/test_restored_nodes.py`: `test_directory_from_before_a_move_revives_no_token`.
 
 ## Cost
 

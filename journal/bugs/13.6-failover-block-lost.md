@@ -19,15 +19,20 @@ The node waited only for the primary's access list.
 
 A node that knows of its restore joins every member of its groups, and waits for each one's list or failure, for at most 3 s.
 
+Any other start does the same for at most 1.5 s, unless a cosigner serves the node.
+
 ## Tests
 
-`tests/regressions/test_restored_nodes.py`: `test_block_from_a_failover_survives_a_restore` (expected to fail in place).
+`tests/regressions/test_restored_nodes.py`: `test_block_from_a_failover_survives_a_restore` (expected to fail with slow cosigners).
 
 ## Cost
 
-A silent member delays a restored node's first message by 3 s.
+Each start dials all members. A silent one delays the first message by 1.5 s, or by 3 s after a known restore.
+
+## Failed attempts and wrong guesses
+
+A wait of 3 s at every start failed two simulator tests, one of which bounds a restart during a failover by 2 s.
 
 ## Remaining
 
-A sender that was blocked during a failover can get mail through until a member with that rule answers, after a rollback in
-place or if no such member answers within 3 s.
+A sender that was blocked during a failover can get mail through to a restored node if no member with that rule answers within that wait.

@@ -1,6 +1,6 @@
 # 18.1 One agent in `conflict` restricts all named tokens after a restore
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -19,19 +19,13 @@ events, task updates and cancellations.
 
 ## Fix
 
-Not attempted yet. Clearing the mark without that list would bring back 13.5. A fix must read the list from the hub's group, but a
-hub serves it only on a link with an invitation. `/readyz` should also report the wait.
+Any hub serves a list in pages on an unauthenticated link, within the lookup budget. Its id is a keyed hash and its entries are sealed. The node reads
+it from the moved agent's group (`contacts/foreign_lists.rs`). Until then it is not ready, and `wait_reason` names the hub.
 
 ## Tests
 
-Expected to fail. In `tests/regressions/test_restore_side_effects.py`:
-`test_valid_token_works_after_a_restore_with_an_agent_in_conflict`.
+`tests/regressions/test_restore_side_effects.py`: `test_valid_token_works_after_a_restore_with_an_agent_in_conflict`.
 
 ## Cost
 
-None so far.
-
-## Remaining
-
-If another node has moved one of a restored node's agents, named tokens cannot read events or update tasks of any agent until
-the node joins that hub.
+Two frames. The wait lasts until that hub answers or leaves the federation.

@@ -25,6 +25,9 @@ rotations, which repeat the lost ones byte for byte. [The rules](../../docs/prot
 The simulator's excuses for a shorter tip and for `unknown_recipient` no longer apply to a reported group restore, the first unless a holder
 of the secret was restored too. Two noticed events at one number always need such a holder.
 
+A forgotten name yields the same keys again. So a restored node gives no proof for a new agent either, until another agent has attached or the operator
+has given a bound. It stores that bound per secret, and repeats as many rotations for each later agent (`creating_a_forgotten_agent_again_revives_no_key`).
+
 ## Tests
 
 In `crates/sim/tests/scripted/identity/group_restores.rs`: `revoked_key_stays_withheld_…`, `restored_owner_needs_a_bound_…` and
@@ -36,13 +39,19 @@ After a group restore, a node with an offline secret or a restored store needs a
 more round trip. The proof shows the hub the next rotation key's public half early. `GroupCounters` has a fourth number, with two migrations.
 The random driver runs the operator's command while it heals.
 
+After `--lost-rotations N`, each new agent of that secret in a once restored group starts with `N + 1` rotations, until the secret is replaced.
+
 ## Failed attempts and wrong guesses
 
 - The home hub first took reports only once it had caught up. After a failback it needs the reporting cosigners for that, and simulator seed 35 deadlocked.
 - `CaughtUp` first also announced a checked disk. The simulator took it for a catch-up, so `DiskChecked` is a reply of its own.
 - The simulator also took a view's certification for a catch-up, although a recovering cosigner signs those, and so called a true alert false.
 - A repeated `--lost-rotations` first counted from the current tip, so repeating it postponed its end.
+- The bound for new agents first also applied to a node without agents. A federation that starts from its secrets alone, as the lab's does, could then create none.
 - A restored node first raised `unconfirmed` on `NeedOwnerProof`. It knows of its restore, and raises `restored`.
+
+Keeping each agent's last bulletin beyond the retention was not built: after a known group restore, the proof and the bound already withhold the key.
+Rollbacks in place are [4.9](4.9-key-logs-after-rollback-in-place.md).
 
 ## Replaced tests
 
@@ -51,6 +60,6 @@ It now restores both nodes with either hub, in two cases, with the same assertio
 
 ## Remaining
 
-If a restored node and its restored group have both forgotten an agent, creating that name again yields the first key, even if that was
-revoked. Neither can tell this from a new name. Hubs do not keep bulletins beyond the retention, which could narrow that.
-Rollbacks in place are [4.9](4.9-key-logs-after-rollback-in-place.md).
+If a node is restored without any agent, and its restored group has forgotten one, creating that name again yields its first key, even a revoked one
+(`creating_a_forgotten_agent_on_an_empty_node_revives_no_key`). If the group knows none of the node's agents, every disk equals that of a new node. If it
+knows some, the node could wait for the bound; that was not built.

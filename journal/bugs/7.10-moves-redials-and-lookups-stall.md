@@ -1,6 +1,6 @@
 # 7.10 Moves, redials and lookups stall beside a working path
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -13,24 +13,20 @@ redialing a peer. A lookup stalled on one silent hub, although the node's other 
 
 ## Cause
 
-From reading: `dial_hub` in `node/src/links` uses no tunnel. Links are limited per invitation (`hub/src/sessions/limits.rs`), and
+`dial_hub` in `node/src/links` uses no tunnel. Links are limited per invitation (`hub/src/sessions/limits.rs`), and
 none are reserved for hubs. A node sends all lookups on one link.
 
 ## Fix
 
-Not attempted yet. Dial cosigners with the tunnel fallback of home links. Reserve links for peer hubs, and close extra links
-first. Repeat an unanswered lookup on another link.
+- The links that submit key events to cosigners use the dialer of home links, with the group's other cosigners as transit hubs.
+- A hub keeps 1/256 of its links, and at least two, free for handshakes. Beyond that, each new link evicts the newest one of the invitation that has the most.
+- The lookup link moves to another connected hub when it stalls.
 
 ## Tests
 
-Expected to fail. In `tests/regressions/test_availability.py`: `test_move_needs_no_direct_path_to_a_cosigner`,
+In `tests/regressions/test_availability.py`: `test_move_needs_no_direct_path_to_a_cosigner`,
 `test_extra_links_of_nodes_leave_room_for_a_peer_hub`, `test_silent_hub_does_not_stall_lookups_at_another`.
 
 ## Cost
 
-None so far.
-
-## Remaining
-
-A move waits for direct paths to the cosigners, nodes with `agents_per_link` can take the links that their hub needs for its
-peers, and one silent hub stalls the lookups of a node with several for up to 25 s.
+A node with several hubs sends its watch list again when its lookup link stalls. As before, a node has no ticket for a tunnel through its home hub, so it must reach one cosigner directly.

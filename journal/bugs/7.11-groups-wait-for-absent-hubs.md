@@ -18,8 +18,13 @@ home hub signs notices. A group of two or three has no spare cosigner. See [acti
 
 ## Fix
 
-Not attempted yet. Safety may require these waits, which has not been shown. The first would need evidence that a disk is current,
-and the others a notice with fewer signers.
+None. These arguments are not model-checked.
+
+- Three restarts: safety rules out a fix. In history A, the three hubs crash at time T. In B, they sign a rotation with the fourth while the other two are cut
+  off, and are rolled back to T. The five running hubs have equal disks, and in B only the absent one has the rotation.
+- A rotation in a failover: notices without the home hub's signature would be a change of the trust model, and were not attempted.
+- Two or three hubs: with two, a notice would have one signer, whose restore loses it. With three, a threshold of one would need a read quorum of two, so
+  each restart would wait for the absent hub instead, and a dishonest home hub could get two conflicting notices cosigned.
 
 ## Tests
 

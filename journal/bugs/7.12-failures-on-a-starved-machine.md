@@ -1,6 +1,6 @@
 # 7.12 Messages and tasks fail on a starved machine
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -13,18 +13,18 @@ deadline.
 
 ## Cause
 
-Never traced. The failures began before any view change, so the suspects are the leases of the starved consumers:
-[3.15](3.15-live-lease-expires.md) and [10.12](10.12-short-pause-counts-against-lease.md), which are fixed, and
-[7.6](7.6-slow-links.md).
+Slow syncs reproduce the failed messages on release 0.2. The node held a settlement's answer for its sync, and the lease of the consumer that awaited the answer ran meanwhile.
+Its other claims then failed together. The lab's consumer renews its lease of 5 s only with its polls and settlements. This is [3.15](3.15-live-lease-expires.md).
+It is a sufficient cause, but we cannot show that it was the only one in the original run, where the consumer itself was starved too.
+A lost lease also fails the tasks whose requests the consumer holds. We did not reproduce the task that stayed open; the lab allows it 2 s, and latencies were 47 s.
 
 ## Fix
 
-Not attempted yet. Repeat that scenario under a CPU quota, and compare each expired lease with its consumer's last call.
+That of 3.15: a lease does not run while answers wait for the disk.
 
 ## Tests
 
-`tests/regressions/test_suspensions.py` has the mark, but we have not seen it fail. Beside 19 messages and a task, it suspends the nodes, the hubs,
-and all of them with the consumer, twice each for 4 s under a lease of 3 s.
+`test_syncs_that_outlast_the_lease_fail_no_message` in `tests/regressions/test_suspensions.py` delays each sync by 8 s under a lease of 3 s. It fails on 0.2 with `outcome_unknown`, and passes now.
 
 ## Cost
 
@@ -39,7 +39,7 @@ runs do not show that the bug is gone.
 Suspending the consumer alone for longer than its lease failed the task and 16 of 19 messages as `outcome_unknown`. That is the documented
 end of a lease, so the test omits it. The lab's lease is 5 s, which makes this a likely cause, but not a proven one.
 
-## Remaining
 
-On a machine so overloaded that latencies reach tens of seconds, messages may end as `outcome_unknown` and tasks may fail without
-any other fault.
+## Replaced tests
+
+`test_suspensions_fail_no_message_or_task` was the expected failure, but never failed. It stays unchanged as a plain test.

@@ -1,6 +1,6 @@
 # 7.5 A node with a full disk cannot finish its accepted work
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -13,23 +13,25 @@ bytes.
 
 ## Cause
 
-From reading: stored copies under a replaced key need new copies, which the inbox refuses on a full disk (`inbox/credit.rs`,
+Stored copies under a replaced key need new copies, which the inbox refuses on a full disk (`inbox/credit.rs`,
 `pins/table.rs`). `check_capacity` in `outbox/submit.rs` refuses every send, results included.
 
 ## Fix
 
-Not attempted yet. Admit a copy that replaces a stored one, its sender's pin, and a small final update of an accepted task from
-the reserve.
+The ledger now knows how much of the reserve is left, and lends it to accepted work while the disk is nearly full: to a task's updates in both
+directions, the reply to a claimed message, and the missing first message of a stream. They leave half of the reserve, or an eighth if they end the work and have at most 16 KiB.
+
+A full disk still opens the envelopes of a sender with stored messages, or for an agent with an open task. That sender's key events use the reserve too,
+within a token bucket of 8 MiB. A new copy of a large message replaces only its notice (`INBOX_LATER_NOTICES`), since the reserve cannot hold a second copy of the inbox.
 
 ## Tests
 
-Expected to fail. In `tests/regressions/test_limited_disks.py`: `test_full_inbox_drains_after_the_senders_rotation`,
+In `tests/regressions/test_limited_disks.py`: `test_full_inbox_drains_after_the_senders_rotation`,
 `test_worker_with_a_full_disk_finishes_an_accepted_task`.
+The first now also requires the whole backlog in order, with the new notice, and behind a refused message. No test covers replies, arriving updates or missing first messages on a full disk.
 
 ## Cost
 
-None so far.
-
-## Remaining
-
-A node whose disk is full cannot finish tasks, or mail whose sender has rotated, until its operator frees space.
+One more read and one more deletion for each message of over 16 KiB. A result that the reserve cannot hold three times, from about 10 MiB on, still gets `backpressure` until space is freed.
+A new message that stands before the awaited copies in the mailbox returns to its sender with `InboxLimit`.
+`/readyz` still succeeds on a full disk, because only the consumers that a load balancer would cut off can free the space. `status` and `doctor` report it.

@@ -1,6 +1,6 @@
 # 7.7 One stream blocks a sender's other mail
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -13,25 +13,19 @@ Backpressure for one queue refused sends to the recipient's idle queue.
 
 ## Cause
 
-From reading: the hub refuses that envelope with `DiskFull` (`relay/quota.rs`), and the sender's hub retries it at the head of the
+The hub refuses that envelope with `DiskFull` (`relay/quota.rs`), and the sender's hub retries it at the head of the
 sender's queue for the whole peer. The window of `outbox/congestion.rs` is per recipient.
 
 ## Fix
 
-Not attempted yet. Move such an envelope to the queue for refused ones, as after a quota's refusal. Keep one window per recipient
-and queue.
+A stored envelope that gets `DiskFull` moves to its stream's queue for refused envelopes. The outbox keeps one window per recipient and queue.
 
 ## Tests
 
-Expected to fail. In `tests/regressions/test_limited_disks.py`:
+In `tests/regressions/test_limited_disks.py`:
 `test_large_message_for_an_offline_agent_blocks_no_other_recipient`. In `crates/sim/tests/scripted/messaging/backpressure.rs`:
 `overloaded_queue_causes_no_backpressure_for_another_queue`.
 
 ## Cost
 
-None so far.
-
-## Remaining
-
-A large message that a hub has no space for delays all its sender's mail to that hub, and an overloaded queue causes
-`backpressure` for the same agent's other queues.
+While a hub's disk is full, its peers retry one envelope per stream every 2 s, instead of one per sender.

@@ -15,6 +15,8 @@ def cluster(tmp_path):
     cluster = Cluster(tmp_path)
     yield cluster
     cluster.close()
+    for path in cluster.directory.glob("*.log"):
+        assert b" panicked at " not in path.read_bytes(), f"a process panicked; see {path}"
 
 
 def pytest_collection_modifyitems(items):

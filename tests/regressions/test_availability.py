@@ -22,7 +22,6 @@ def start_pair(cluster, hub_count, **options):
     return sender, recipient, address
 
 
-@pytest.mark.known_bug("7.6")
 def test_large_message_crosses_a_link_with_pauses(cluster):
     sender, recipient, address = start_pair(cluster, 4, has_proxies=True)
     for hub in cluster.hubs:
@@ -41,7 +40,6 @@ def test_large_message_crosses_a_link_with_pauses(cluster):
     assert_promise(has_arrived, "a transfer of 15 s is incomplete after 45 s")
 
 
-@pytest.mark.known_bug("7.6")
 def test_settlement_is_confirmed_beside_a_slow_download(cluster):
     sender, recipient, address = start_pair(cluster, 2, has_proxies=True)
     archive_address = recipient.create_agent("archive")["address"]
@@ -61,7 +59,6 @@ def test_settlement_is_confirmed_beside_a_slow_download(cluster):
     assert_promise(is_confirmed, "each repetition is unconfirmed")
 
 
-@pytest.mark.known_bug("7.10")
 def test_move_needs_no_direct_path_to_a_cosigner(cluster):
     hubs = cluster.start_hubs(3, has_proxies=True)
     node = cluster.start_node("node", hubs[0])
@@ -72,7 +69,6 @@ def test_move_needs_no_direct_path_to_a_cosigner(cluster):
     assert_promise(result.returncode == 0, result.stderr)
 
 
-@pytest.mark.known_bug("7.10")
 def test_extra_links_of_nodes_leave_room_for_a_peer_hub(cluster):
     hub, peer, *_ = cluster.start_hubs(4)
     hub.stop()
@@ -94,7 +90,6 @@ def test_extra_links_of_nodes_leave_room_for_a_peer_hub(cluster):
     assert_promise(wait_until(is_peer_connected, "the redial", 20, False), "the hub cannot redial")
 
 
-@pytest.mark.known_bug("7.10")
 def test_silent_hub_does_not_stall_lookups_at_another(cluster):
     hubs = cluster.start_hubs(2)
     node = cluster.start_node("node", hubs[0])

@@ -2,13 +2,11 @@
 
 import contextlib
 import re
-import subprocess
 import time
 from pathlib import Path
 
-import pytest
-
 from harness.checks import assert_promise, wait_until
+from harness.slow_disk import delay_syncs
 from harness.volume import Volume
 
 MESSAGE_COUNT = 40
@@ -42,19 +40,27 @@ def fill_to_reserve(node, volume):
     )
 
 
-@pytest.mark.known_bug("7.5")
 def test_full_inbox_drains_after_the_senders_rotation(cluster):
     sender, recipient, address = start_pair(cluster)
     volume = Volume(recipient, 256)
     for _ in range(MESSAGE_COUNT):
         sender.send_message("alice", address, TEXT)
     fill_to_reserve(recipient, volume)
+    sender.send_message("alice", address, "refused")
     sender.call_api("/v1/agents/alice/rotations", {})
     time.sleep(2)
-    assert_promise(recipient.receive_messages(15_000), "no accepted message is offered")
+    messages = []
+
+    def receive_all_messages():
+        messages.extend(recipient.receive_messages())
+        return len(messages) > MESSAGE_COUNT
+
+    wait_until(receive_all_messages, "the inbox drains", 120, is_required=False)
+    sizes = [len(message["payload"]["text"]) for message in messages]
+    assert_promise(sizes == [len(TEXT)] * MESSAGE_COUNT + [len("refused")], sizes)
+    assert {message["notice"]["tip"]["sequence_number"] for message in messages} == {1}
 
 
-@pytest.mark.known_bug("7.5")
 def test_worker_with_a_full_disk_finishes_an_accepted_task(cluster):
     requester, worker, address = start_pair(cluster)
     volume = Volume(worker, 256)
@@ -71,7 +77,6 @@ def test_worker_with_a_full_disk_finishes_an_accepted_task(cluster):
     assert_promise(is_stored, "a result of 2 bytes is refused")
 
 
-@pytest.mark.known_bug("7.7")
 def test_large_message_for_an_offline_agent_blocks_no_other_recipient(cluster):
     hubs = cluster.start_hubs(2)
     volume = Volume(hubs[1], 256)
@@ -90,7 +95,6 @@ def test_large_message_for_an_offline_agent_blocks_no_other_recipient(cluster):
     assert_promise(online.receive_texts(15_000), "the small message waits behind the large one")
 
 
-@pytest.mark.known_bug("7.8")
 def test_retries_during_a_disk_stall_use_bounded_memory(cluster):
     sender, _, address = start_pair(cluster)
     status_path = Path(f"/proc/{sender.child.pid}/status")
@@ -98,17 +102,30 @@ def test_retries_during_a_disk_stall_use_bounded_memory(cluster):
     def read_status_field(name):
         return int(re.search(rf"{name}:\s+(\d+)", status_path.read_text())[1])
 
-    options = ["-e", "trace=fdatasync", "-e", "inject=fdatasync:delay_enter=120s"]
-    with subprocess.Popen(["strace", "-fqq", *options, "-p", str(sender.child.pid)]) as tracer:
-        try:
-            wait_until(lambda: read_status_field("TracerPid"), "strace attaches")
-            initial_kib = read_status_field("VmRSS")
-            body = {"to": address, "payload": {"text": "x" * 15_000_000}, "retry": True}
-            for index in range(42):
-                body["idempotency_key"] = f"key-{index % 6}"
-                with contextlib.suppress(OSError):
-                    sender.send_request("/v1/agents/alice/messages", body, timeout=1)
-            growth_mib = (read_status_field("VmRSS") - initial_kib) >> 10
-        finally:
-            tracer.kill()
+    with delay_syncs(sender, 120):
+        initial_kib = read_status_field("VmRSS")
+        body = {"to": address, "payload": {"text": "x" * 15_000_000}, "retry": True}
+        for index in range(42):
+            body["idempotency_key"] = f"key-{index % 6}"
+            with contextlib.suppress(OSError):
+                sender.send_request("/v1/agents/alice/messages", body, timeout=1)
+        growth_mib = (read_status_field("VmRSS") - initial_kib) >> 10
     assert_promise(growth_mib < 350, f"growth_mib={growth_mib} for six messages of 15 MB")
+
+
+def test_process_with_a_stalled_disk_is_not_ready(cluster):
+    sender, recipient, address = start_pair(cluster)
+    processes = [sender, cluster.hubs[1]]
+    with delay_syncs(processes[0], 120), delay_syncs(processes[1], 120):
+        recipient.send_message("bob", address, "text")
+        body = {"to": address, "payload": {"text": "text"}}
+        with contextlib.suppress(OSError):
+            sender.send_request("/v1/agents/alice/messages", body, timeout=3)
+        wait_until(
+            lambda: all(
+                process.send_request("/readyz", timeout=5)[0] == 503 for process in processes
+            ),
+            "/readyz fails",
+        )
+    for process in processes:
+        process.wait_until_ready()

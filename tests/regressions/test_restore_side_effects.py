@@ -10,7 +10,6 @@ from test_restored_nodes import move_agents
 from test_revoked_access import run_token_command, start_pair
 
 
-@pytest.mark.known_bug("18.1")
 def test_valid_token_works_after_a_restore_with_an_agent_in_conflict(cluster):
     node, *_ = start_pair(cluster)
     node.create_agent("carol")

@@ -62,9 +62,10 @@ def test_unverified_token_reads_no_task_and_cancels_no_message(cluster):
 
 
 @pytest.mark.parametrize(
-    "is_in_place", [False, pytest.param(True, marks=pytest.mark.known_bug("13.6"))]
+    ("is_in_place", "delay"),
+    [(False, 0.15), (True, 0.15), pytest.param(True, 10, marks=pytest.mark.known_bug("13.6"))],
 )
-def test_block_from_a_failover_survives_a_restore(cluster, is_in_place):
+def test_block_from_a_failover_survives_a_restore(cluster, is_in_place, delay):
     node, peer, alice, _ = start_pair(cluster, has_proxies=True)
     home, _ = cluster.get_view_hubs(cluster.hubs[0])
     snapshot = snapshot_directory(node)
@@ -79,8 +80,8 @@ def test_block_from_a_failover_survives_a_restore(cluster, is_in_place):
     message = peer.send_message("bob", alice, "blocked")
     time.sleep(2)
     for hub in cluster.hubs[1:]:
-        cluster.network.delays[("node", hub.name)] = 0.15
-    texts = node.start().receive_texts(4000)
+        cluster.network.delays[("node", hub.name)] = delay
+    texts = node.start().receive_texts(max(4000, int(delay * 1500)))
     assert_promise(not texts, f"texts={texts}")
     outcome = peer.get_outcome(message, 30_000)
     assert_promise(outcome.get("failure", {}).get("reason") == "blocked", outcome)
@@ -98,9 +99,7 @@ def test_revoked_secret_displaces_no_agent(cluster):
     assert node.start().wait_for_state("carol", "attached")["address"] == expected_address
 
 
-@pytest.mark.parametrize(
-    "has_moved_back", [False, pytest.param(True, marks=pytest.mark.known_bug("13.4"))]
-)
+@pytest.mark.parametrize("has_moved_back", [False, True])
 def test_directory_from_before_a_move_creates_no_second_identity(cluster, has_moved_back):
     node, *_ = start_pair(cluster)
     snapshot = snapshot_directory(node)
@@ -120,9 +119,7 @@ def test_directory_from_before_a_move_creates_no_second_identity(cluster, has_mo
     node.wait_until_ready()
 
 
-@pytest.mark.parametrize(
-    "is_in_place", [False, pytest.param(True, marks=pytest.mark.known_bug("13.5"))]
-)
+@pytest.mark.parametrize("is_in_place", [False, True])
 def test_directory_from_before_a_move_revives_no_token(cluster, is_in_place):
     hubs = cluster.start_hubs(4)
     node = cluster.start_node("node", hubs[0])
@@ -144,6 +141,32 @@ def test_directory_from_before_a_move_revives_no_token(cluster, is_in_place):
     time.sleep(1)
     status, _ = node.send_request("/v1/inbox/dead-letters", token=token)
     assert_promise(status in (401, 503), f"status={status}")
+    body = {"to": "alice", "payload": {"text": "revoked"}}
+    assert node.send_request("/v1/agents/alice/messages", body, token=token)[0] == 503
+    assert hubs[1].name in node.call_api("/v1/status")["wait_reason"]
+
+    node.stop()
+    node.write_configuration(hubs)
+    node.start().wait_until_ready()
+    assert node.send_request("/v1/inbox/dead-letters", token=token)[0] == 401
+
+
+@pytest.mark.known_bug("13.4")
+def test_move_that_the_old_hub_lost_creates_no_second_identity(cluster):
+    node, *_ = start_pair(cluster)
+    hubs, snapshot = cluster.hubs, snapshot_directory(node)
+    backup = hubs[0].create_backup()
+    move_agents(node, "--all", hubs[1])
+    expected_id = node.create_agent("carol")["id"]
+    move_agents(node, "alice", hubs[0])
+    restore_directory(node, snapshot)
+    hubs[0].restore_backup(backup)
+    hubs[0].start().wait_until_ready()
+    # The node reaches no other copy of its access list.
+    node.write_configuration([hubs[0], *[SimpleNamespace(link_port=cluster.allocate_port())] * 3])
+    node.start().send_request("/v1/agents?wait_ms=20000", {"name": "carol"})
+    agent_id = node.get_agent("carol").get("id")
+    assert_promise(agent_id in (None, expected_id), f"id={agent_id}, expected {expected_id}")
 
 
 def test_restored_alias_shadows_no_regained_agent(cluster):

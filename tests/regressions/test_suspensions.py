@@ -1,18 +1,17 @@
-"""Repeated suspensions, which model CPU starvation, fail nothing beside a live consumer."""
+"""Suspensions and slow syncs, which model starvation, fail nothing beside a live consumer."""
 
 import signal
 import time
-
-import pytest
+from concurrent.futures import ThreadPoolExecutor
 
 from harness.checks import assert_promise, wait_until
+from harness.slow_disk import delay_syncs
 
 LEASE_MS = 3000
 # It exceeds LEASE_MS, so a consumer that was suspended without its node would count as dead.
 SUSPENSION_SECONDS = 4
 
 
-@pytest.mark.known_bug("7.12")
 def test_suspensions_fail_no_message_or_task(cluster):
     hubs = cluster.start_hubs(4)
     sender, recipient = cluster.start_node("sender", hubs[0]), cluster.start_node("worker", hubs[1])
@@ -44,3 +43,30 @@ def test_suspensions_fail_no_message_or_task(cluster):
     wait_until(is_final, "all outcomes", 120, is_required=False)
     states = list_states()
     assert_promise(set(states) == {("completed", None), ("delivered", None)}, states)
+
+
+def test_syncs_that_outlast_the_lease_fail_no_message(cluster):
+    """Like the lab's consumer, this one renews its lease only with its polls and settlements."""
+    hubs = cluster.start_hubs(2)
+    sender, recipient = cluster.start_node("sender", hubs[0]), cluster.start_node("worker", hubs[1])
+    sender.create_agent("alice")
+    address = recipient.create_agent("bob")["address"]
+    messages = [sender.send_message("alice", address, str(index)) for index in range(20)]
+    recipient.wait_for_inbox(len(messages))
+
+    def claim_all_messages():
+        claims = recipient.poll_inbox(lease_ms=LEASE_MS, max_in_flight=100)["messages"]
+        return claims if len(claims) == len(messages) else None
+
+    def acknowledge_messages():
+        for claim in claims:
+            while recipient.settle_messages([claim])["items"] == ["unconfirmed"]:
+                pass
+
+    claims = wait_until(claim_all_messages, "all messages are claimed")
+    with ThreadPoolExecutor() as executor, delay_syncs(recipient, 8):
+        consumer = executor.submit(acknowledge_messages)
+        time.sleep(10)
+    consumer.result()
+    outcomes = [sender.get_outcome(message, 60_000) for message in messages]
+    assert_promise(all(outcome["state"] == "delivered" for outcome in outcomes), outcomes)

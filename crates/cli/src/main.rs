@@ -7,6 +7,12 @@ use zoweave::commands::Cli;
 use zoweave::output::{StdoutClosed, escape_text};
 
 fn main() -> ExitCode {
+    // A debug build would survive a task's panic, and its tests would miss the release's abort.
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report_panic(panic);
+        std::process::abort();
+    }));
     zoweave_runtime::random::build_tls_provider()
         .install_default()
         .expect("this is the first use of TLS");

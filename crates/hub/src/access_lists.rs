@@ -1,14 +1,20 @@
 //! Stores each node's encrypted access rules and revoked tokens, so that a restore of the node's whole
 //! directory does not undo them. Nodes write what a restored hub lacks, so nothing is replicated.
 
-use zoweave_protocol::wire::access::{AccessFrame, MAX_ACCESS_ENTRY_BYTES, SealedEntry};
+use std::ops::Bound;
+
+use zoweave_protocol::wire::access::{
+    AccessCursor, AccessFrame, MAX_ACCESS_ENTRY_BYTES, SealedEntry,
+};
 use zoweave_protocol::wire::{EarlyFrame, LinkError, split_into_batches};
 use zoweave_protocol::{Digest, InvitationId};
 use zoweave_runtime::store::{Account, AccountKind, AdmissionError, Migration, Usage};
 use zoweave_runtime::{LinkId, Store, Table};
 
+use crate::lookup::Limiter;
 use crate::{Context, table_ids};
 
+const PAGE_ENTRY_COUNT: usize = 256;
 /// Per invitation: over twice the rules that a node admits.
 const QUOTA: Usage = Usage { item_count: 1 << 18, ..Usage::MAX };
 
@@ -30,7 +36,21 @@ pub(crate) const ORDER_ENTRIES_BY_LIST: Migration = Migration {
 const FORMAT_2_ENTRIES: Table<([u8; 8], Digest, Digest), SealedEntry> =
     Table::new(table_ids::ACCESS_ENTRIES);
 
-pub(crate) fn handle_frame(context: &mut Context, link: LinkId, frame: AccessFrame) {
+pub(crate) fn handle_frame(
+    context: &mut Context,
+    limiter: &mut Limiter,
+    link: LinkId,
+    frame: AccessFrame,
+) {
+    if let AccessFrame::ReadPage { list, after } = frame {
+        // The node continues from `after` on its next link.
+        if !limiter.admit_request(context, link, 1) {
+            return context.io.close(link);
+        }
+        let page = read_page(&context.io.store, list, after);
+        limiter.charge_reply(context, link, &page);
+        return context.io.send_early(link, EarlyFrame::new(page));
+    }
     if let AccessFrame::RevokeInvitation { home, revocation } = frame {
         return context.handle_direct_revocation(link, home, revocation);
     }
@@ -79,6 +99,16 @@ pub(crate) fn handle_frame(context: &mut Context, link: LinkId, frame: AccessFra
     }
 }
 
+fn read_page(store: &Store, list: Digest, after: Option<AccessCursor>) -> AccessFrame {
+    let build_key = |(invitation, slot): AccessCursor| (list, invitation.0, slot);
+    let start = after.map_or(Bound::Included((InvitationId::MIN, Digest::MIN)), Bound::Excluded);
+    let end = Bound::Included(build_key((InvitationId::MAX, Digest::MAX)));
+    let rows = store.scan(&ENTRIES, (start.map(build_key), end), PAGE_ENTRY_COUNT);
+    let last_row = rows.get(PAGE_ENTRY_COUNT - 1);
+    let next = last_row.map(|&((_, invitation, slot), _)| (InvitationId(invitation), slot));
+    AccessFrame::Page { entries: rows.into_iter().map(|(_, entry)| entry).collect(), next }
+}
+
 fn store_entry(
     store: &mut Store,
     invitation: InvitationId,
@@ -102,6 +132,25 @@ fn store_entry(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn pages_cover_each_entry_of_one_list_once() {
+        let (mut store, list) = (Store::in_memory(), Digest([7; 32]));
+        for revision in 0..600_u64 {
+            let entry = SealedEntry { slot: list, revision, ciphertext: "sealed".into() };
+            for list in [Digest::MIN, list, Digest::MAX] {
+                store.put(&ENTRIES, &(list, revision.to_be_bytes(), entry.slot), &entry);
+            }
+        }
+        let (mut revisions, mut cursor) = (Vec::new(), Some(None));
+        while let Some(after) = cursor
+            && let AccessFrame::Page { entries, next } = read_page(&store, list, after)
+        {
+            revisions.extend(entries.iter().map(|entry| entry.revision));
+            cursor = next.map(Some);
+        }
+        assert_eq!(revisions, Vec::from_iter(0..600));
+    }
 
     #[test]
     fn migration_keeps_the_entries_of_each_invitation() {

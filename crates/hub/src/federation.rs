@@ -157,6 +157,7 @@ fn announce_new_version(context: &mut Context) {
             context.close_link(link);
         }
     }
+    context.close_links_of_removed_hubs();
     context.emit(Event::FederationChanged);
     context.discard_former_primaries();
 }

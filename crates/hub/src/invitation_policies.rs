@@ -166,6 +166,11 @@ impl Context<'_> {
         if home == self.hub_id {
             signed.policy.revoked.iter().for_each(|id| self.revoke_invitation(*id));
         } else {
+            // Each event costs a scan of all links, and a dishonest hub can list millions of ids.
+            let credentials = self.links.list_credentials();
+            let mut connected_ids: BTreeSet<_> =
+                credentials.filter_map(|(_, (hub, id))| id.filter(|_| hub == home)).collect();
+            new_ids.retain(|id| connected_ids.remove(id));
             new_ids.into_iter().for_each(|id| self.emit(Event::InvitationRevoked { home, id }));
         }
     }

@@ -23,6 +23,7 @@ pub mod relay;
 pub mod server;
 mod sessions;
 pub mod status;
+mod store_owner;
 mod table_ids;
 mod views;
 mod witness;
@@ -32,6 +33,7 @@ pub use context::HubConfig;
 pub use machine::Hub;
 pub use migrations::MIGRATIONS;
 pub use sessions::SessionLimits;
+pub use store_owner::read_store_owner;
 pub use views::{ViewStatus, read_rollback_counter};
 pub use witness::{GroupStatus, WitnessStatus};
 

@@ -7,12 +7,16 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::LinkError;
-use zoweave_protocol::{AlertKind, Instant, InvitationId};
+use zoweave_protocol::{AlertKind, HubId, Instant, InvitationId};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 
 use crate::Context;
+use crate::links::LinkRole;
 
+/// Per hub or invitation, and as much as a link may queue. A step takes up to 100,000 requests, a
+/// reply can have megabytes, and the limits on buffers apply only after the step.
+const MAX_REPLY_BYTES_PER_STEP: usize = 256 << 20;
 /// A flood raises one alert per limit in this time, so it evicts no other alerts.
 const ALERT_INTERVAL: Duration = Duration::from_mins(10);
 
@@ -42,6 +46,20 @@ pub(crate) struct LimitState {
     next_alert_times: BTreeMap<Limit, Instant>,
     /// Only the hub's operator can add a key, by issuing an invitation.
     read_buckets: HashMap<InvitationId, TokenBucket>,
+    /// The size of the immediate replies in the current step.
+    reply_bytes: HashMap<Requester, usize>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Requester {
+    Hub(HubId),
+    Invitation(InvitationId),
+}
+
+impl LimitState {
+    pub fn end_step(&mut self) {
+        self.reply_bytes.clear();
+    }
 }
 
 impl Limit {
@@ -69,6 +87,29 @@ impl Limit {
 }
 
 impl Context<'_> {
+    /// Calls `handle_frame` for a frame from `link`, or closes `link` if its hub or invitation has
+    /// exceeded [`MAX_REPLY_BYTES_PER_STEP`]. Unauthenticated clients have a byte rate instead.
+    pub(crate) fn limit_replies(&mut self, link: LinkId, handle_frame: impl FnOnce(&mut Self)) {
+        let requester = match (self.links.get_role(link), self.links.get_invitation(link)) {
+            (Some(LinkRole::InboundHub(hub) | LinkRole::OutboundHub(hub)), _) => {
+                Requester::Hub(hub)
+            }
+            (_, Some(invitation)) => Requester::Invitation(invitation),
+            _ => return handle_frame(self),
+        };
+        let byte_count = self.limits.reply_bytes.get(&requester).copied().unwrap_or(0);
+        if let Err(error) =
+            LinkError::check_limit("bytes of unsent replies", byte_count, MAX_REPLY_BYTES_PER_STEP)
+        {
+            return self.reject_link(link, error);
+        }
+        let position = self.io.get_output_position();
+        handle_frame(self);
+        self.limits
+            .reply_bytes
+            .insert(requester, byte_count + self.io.measure_frames_since(position));
+    }
+
     /// Charges work that was done for a node's `link`; a read is about 1 µs. If that uses up the
     /// invitation's budget, it closes the link and returns false.
     pub(crate) fn charge_reads(&mut self, link: LinkId, read_count: usize) -> bool {

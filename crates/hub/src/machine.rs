@@ -52,6 +52,7 @@ impl Machine for Hub {
     type Reply = Reply;
 
     fn start(config: HubConfig, io: &mut Io<Reply>) -> Self {
+        crate::store_owner::record_store_owner(&mut io.store, config.key.public_key().into());
         let mut shared = SharedState::new(config, io);
         let components = Components::start(&mut shared.create_context(io));
         Self { shared, components }
@@ -65,6 +66,7 @@ impl Machine for Hub {
 
     fn flush(&mut self, io: &mut Io<Reply>) {
         let context = &mut self.shared.create_context(io);
+        context.limits.end_step();
         context.handle_link_timeouts();
         self.components.dispatch_events(context);
         loop {
@@ -131,7 +133,9 @@ impl Components {
             }
             Input::LinkStatus { link, status } => context.handle_link_status(link, status),
             Input::Frame { link, .. } if context.links.get_role(link).is_none() => {}
-            Input::Frame { link, frame } => self.handle_frame(context, link, frame),
+            Input::Frame { link, frame } => {
+                context.limit_replies(link, |context| self.handle_frame(context, link, frame))
+            }
             Input::Command { request, command } => self.handle_command(context, request, command),
             Input::CommandCancelled { .. } => {}
             Input::Stop => context.emit(Event::StopRequested),
@@ -155,7 +159,9 @@ impl Components {
             Frame::Tunnel(frame) => context.handle_tunnel_frame(link, frame),
             Frame::Error(error) => context.handle_link_error(link, error),
             Frame::DuplicateHub(report) => self.duplicates.handle_report(context, link, report),
-            Frame::Access(frame) => crate::access_lists::handle_frame(context, link, frame),
+            Frame::Access(frame) => {
+                crate::access_lists::handle_frame(context, &mut self.lookup.limiter, link, frame)
+            }
             Frame::Group(frame) => {
                 self.duplicates.record_group_frame(link);
                 self.witness.handle_frame(context, link, frame);

@@ -55,6 +55,8 @@ pub struct HubStatus {
     pub alert_count: u64,
     pub alerts: AlertStatistics,
     pub is_disk_full: bool,
+    #[serde(default)]
+    pub is_disk_stalled: bool,
     pub timing: HubTiming,
     pub driver: DriverStatistics,
 }
@@ -142,6 +144,7 @@ impl HubStatus {
             alert_count: context.alerts.next_number(),
             alerts: context.alerts.collect_statistics(&context.io.store),
             is_disk_full: context.io.store.is_disk_full(),
+            is_disk_stalled: context.io.is_disk_stalled(),
             timing: context.measurements.timing,
             driver: context.io.statistics,
         }
@@ -149,7 +152,10 @@ impl HubStatus {
 
     /// Whether the hub attaches agents, signs notices and delivers envelopes.
     pub fn is_ready(&self) -> bool {
-        !self.is_removed && self.state == WitnessStatus::Current && self.broadcast.is_synchronized
+        !self.is_removed
+            && !self.is_disk_stalled
+            && self.state == WitnessStatus::Current
+            && self.broadcast.is_synchronized
     }
 
     /// Whether the hub also has all its roles back, so that another hub can be restarted.

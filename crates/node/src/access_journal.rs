@@ -8,7 +8,7 @@ use std::sync::{Mutex, PoisonError};
 
 use serde::{Deserialize, Serialize};
 use zoweave_client::types::Access;
-use zoweave_protocol::{AgentId, Digest, Name};
+use zoweave_protocol::{AgentId, Digest, HubId, Name};
 use zoweave_runtime::files;
 
 use crate::api::Tokens;
@@ -33,6 +33,15 @@ pub enum AccessChange {
         access: Option<Access>,
     },
     RevokedToken(Digest),
+    /// The node has an invitation for this hub. Only the store and the hubs have such entries.
+    JoinedHub(HubId),
+    /// The key of the list with this id has a successor, and may have leaked.
+    RevokedList(Digest),
+    /// Proves that a holder of the rotation secret has started this generation of its key.
+    KeyGeneration {
+        generation: u64,
+        proof: Digest,
+    },
 }
 
 pub trait AccessJournal: std::fmt::Debug + Send + Sync {
@@ -85,7 +94,7 @@ impl AccessJournal for FileJournal {
 fn delete_revoked_tokens(tokens: &Tokens, entries: &[AccessEntry]) -> io::Result<()> {
     let digests = entries.iter().filter_map(|entry| match entry.change {
         AccessChange::RevokedToken(digest) => Some(digest),
-        AccessChange::Rule { .. } => None,
+        _ => None,
     });
     tokens.delete_revoked_tokens(&digests.collect()).map_err(io::Error::other)
 }

@@ -27,7 +27,7 @@ mod table_ids;
 
 pub use command::{Command, Reply};
 pub use context::NodeConfig;
-pub use identity::keys::{StoredKeys, read_log, read_stored_keys};
+pub use identity::keys::{StoredKeys, has_own_logs, read_log, read_stored_keys};
 pub use identity_info::describe_identity;
 pub use machine::Node;
 pub use messaging::read_claims;

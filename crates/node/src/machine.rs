@@ -108,6 +108,7 @@ impl Components {
     fn handle_input(&mut self, context: &mut Context, input: Input<Command>) {
         match input {
             Input::LinkOpened { link, binding, .. } => {
+                self.identity.handle_link_opened(context, link);
                 self.links.handle_link_opened(context, link, binding)
             }
             Input::LinkStatus { link, status } => {
@@ -116,8 +117,9 @@ impl Components {
             Input::LinkClosed { link, reason, is_refused } => {
                 self.federation.handle_link_closed(link);
                 self.links.handle_link_closed(context, link, reason, is_refused);
-                self.identity.handle_link_closed(context, link);
+                self.identity.handle_link_closed(context, link, is_refused);
                 self.agents.discovery.handle_link_closed(context, link);
+                self.access.handle_link_closed(context, link);
             }
             Input::Frame { link, frame } => self.handle_frame(context, link, frame),
             Input::Command { request, command } => self.handle_command(context, request, command),
@@ -142,6 +144,9 @@ impl Components {
                 agents.discovery.handle_registrations(services, link, (home, owner_tag), page);
             }
             Frame::Access(frame) => self.access.handle_frame(context, &self.identity, link, frame),
+            Frame::Broadcast(frame) if self.links.is_standby_link(link) => {
+                self.pins.handle_standby_frame(context, link, frame)
+            }
             // Only frames of a serving hub reach the other components.
             _ if self.links.get_hub(link).is_none() => {
                 if self.links.is_standby_link(link) {
@@ -304,6 +309,7 @@ impl Components {
         agents.flush(services);
         // These three send what the components above have queued with them.
         self.pins.flush(context);
+        self.pins.flush_standby_watch(context, self.links.get_standby_watch_link());
         self.identity.flush(context, &mut self.links);
         self.links.flush(context);
         self.messaging.send_transfers(context);

@@ -25,6 +25,12 @@ const REFUSAL_DELAY: Duration = Duration::from_secs(1);
 /// How often the direct route is tried while a tunnel is in use. A switch resends what is in
 /// flight, so this also bounds the cost of a path that fails repeatedly.
 const DIRECT_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// How long a link that stalls during a large frame may recover before the first attempt. It doubles
+/// with each such link that is lost, until it exceeds the pauses of the path.
+const TRANSFER_STALL_DELAYS: RangeInclusive<Duration> =
+    Duration::from_secs(1)..=Duration::from_secs(32);
+/// That delay is reset after this long without such a stall.
+const TRANSFER_BACKOFF_LIFETIME: Duration = Duration::from_mins(10);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Route {
@@ -56,6 +62,11 @@ pub struct Dialer {
     attempts: Vec<(LinkId, Route)>,
     next_attempt_at: Option<Instant>,
     backoff: Backoff,
+    /// Counts the links that were lost in [`LinkStatus::StalledInTransfer`].
+    transfer_backoff: Backoff,
+    transfer_backoff_expires_at: Instant,
+    /// Whether the latest stall was such a one.
+    is_transfer_at_risk: bool,
     /// By transit hub, the attempts and stalls since its last success.
     failure_counts: HashMap<HubId, u32>,
 }
@@ -203,13 +214,25 @@ impl Dialer {
     /// Records the `status` of the link in use.
     pub fn handle_status<R>(&mut self, io: &mut Io<R>, status: LinkStatus) {
         match status {
-            LinkStatus::Stalled if self.route.is_some() && !self.is_stalled => {
-                (self.is_stalled, self.next_attempt_at) = (true, Some(io.now.monotonic));
+            LinkStatus::Stalled | LinkStatus::StalledInTransfer
+                if self.route.is_some() && !self.is_stalled =>
+            {
+                let now = io.now.monotonic;
+                (self.is_stalled, self.next_attempt_at) = (true, Some(now));
+                self.is_transfer_at_risk = status == LinkStatus::StalledInTransfer;
+                if self.is_transfer_at_risk {
+                    if self.transfer_backoff_expires_at <= now {
+                        self.transfer_backoff.reset();
+                    }
+                    self.transfer_backoff_expires_at = now + TRANSFER_BACKOFF_LIFETIME;
+                    self.next_attempt_at =
+                        Some(now + self.transfer_backoff.compute_delay(TRANSFER_STALL_DELAYS));
+                }
                 if let Some(Route::Tunnel { transit_hub }) = self.route {
                     *self.failure_counts.entry(transit_hub).or_default() += 1;
                 }
             }
-            LinkStatus::Stalled => {}
+            LinkStatus::Stalled | LinkStatus::StalledInTransfer => {}
             LinkStatus::Responsive { round_trip } => {
                 self.round_trip = Some(round_trip);
                 if self.is_stalled {
@@ -232,6 +255,9 @@ impl Dialer {
     /// Records that the link in use has closed.
     pub fn handle_link_loss(&mut self) {
         if self.route.take().is_some() {
+            if self.is_stalled && self.is_transfer_at_risk {
+                self.transfer_backoff.record_failure(TRANSFER_STALL_DELAYS);
+            }
             (self.is_stalled, self.next_attempt_at) = (false, None);
         }
     }

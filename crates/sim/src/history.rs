@@ -173,6 +173,22 @@ pub enum Observation {
         idle_since: Instant,
         wall_time: Timestamp,
     },
+    /// The node's consumers reject their messages until their mode changes.
+    ConsumerRejects {
+        node: usize,
+    },
+    /// The node's consumers ask for redelivery from now on.
+    RedeliveryEnabled {
+        node: usize,
+    },
+    CancellationRequested {
+        sender: AgentId,
+        id: MessageId,
+    },
+    SenderBlocked {
+        sender: AgentId,
+        recipient: AgentId,
+    },
     /// The node has several consumers from now on.
     ConsumerAdded {
         node: usize,

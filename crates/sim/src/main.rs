@@ -86,6 +86,8 @@ fn check_seeds(seeds: SeedArguments, removed_rule: Option<Rule>, max_failure_cou
         "checked: {} notices, {} attaches, {} handler runs",
         report.notice_count, report.attach_count, report.handler_run_count
     );
+    println!("failed messages: {:?}", report.failure_counts);
+    println!("seeds per exemption: {:?}", report.exemption_counts);
     report.failures.is_empty()
 }
 

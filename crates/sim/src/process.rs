@@ -363,6 +363,7 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Control for Process<M> {
             self.hardware.disk.advance_tasks(world.now);
             let available_bytes = self.hardware.disk.measure_available_bytes();
             run.runner.io_mut().store.set_available_bytes(available_bytes);
+            run.runner.io_mut().store.set_reserve(self.hardware.disk.get_reserve());
             let now = self.hardware.read_clocks(world, run.started_at);
             let step = run.runner.step(now, run.inputs.drain(..));
             self.finish_step(world, step);

@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::ops::Range;
 
 use zoweave_protocol::mutation::Rule;
-use zoweave_sim::random::{Sweep, SweepReport, run_seed};
+use zoweave_sim::random::{FIRST_SCENARIO_SEED, Sweep, SweepReport, run_seed};
 
 fn run_sweep(seeds: Range<u64>, removed_rule: Option<Rule>) -> SweepReport {
     let thread_count = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
@@ -14,6 +14,7 @@ fn run_sweep(seeds: Range<u64>, removed_rule: Option<Rule>) -> SweepReport {
 #[test]
 fn promises_hold_under_random_faults() {
     let report = run_sweep(0..2000, None);
+    println!("seeds per exemption: {:?}", report.exemption_counts);
     assert_eq!(report.failures, []);
     let SweepReport {
         restore_count,
@@ -27,6 +28,16 @@ fn promises_hold_under_random_faults() {
         ![restore_count, clone_count, fork_count, forgery_count, handler_run_count].contains(&0),
         "{report:?}"
     );
+}
+
+#[test]
+fn promises_hold_in_each_scenario() {
+    let report = run_sweep(FIRST_SCENARIO_SEED..FIRST_SCENARIO_SEED + 420, None);
+    println!("seeds per exemption: {:?}", report.exemption_counts);
+    assert_eq!(report.failures, []);
+    for reason in ["blocked", "canceled", "expired", "rejected", "too_many_attempts"] {
+        assert!(report.failure_counts.contains_key(reason), "no message failed as {reason}");
+    }
 }
 
 #[test]
@@ -47,6 +58,7 @@ fn frequent_counterexamples_are_found() {
         Rule::HomeHubSignsLast,
         Rule::HomeHubCatchesUp,
         Rule::CosignerCatchesUp,
+        Rule::AgentReadNeedsQuorum,
         Rule::SourceHasLastViewTag,
         Rule::ReadQuorumExcludesRecoveringMembers,
         Rule::LoginAfterColdStart,

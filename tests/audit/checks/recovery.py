@@ -101,18 +101,43 @@ def _precedes_restore(record: Record, restore: Record) -> bool:
 
 
 def _list_stale_agents(observations: Observations) -> Iterator[tuple[Record, Record]]:
-    """Yield each restore with the next attach of each agent whose backup lacks a claim."""
-    sends = group_records(observations["send"], "number")
+    """Yield each restore with the next attach of each agent that acted after its backup."""
     attachments = group_records(
         (agent for agent in observations["agent"] if agent["state"] == "attached"),
         lambda agent: (agent.store, agent["name"]),
     )
     for restore in observations["restore"]:
         names = {
-            message["agent"]
-            for message in observations["handled"]
-            if _precedes_restore(message, restore)
-            and any(send.started_at > restore["backup_at"] for send in sends[message["number"]][:1])
+            *_list_agents_with_lost_messages(observations, restore),
+            *_list_agents_with_lost_rotations(observations, restore),
         }
         for name in sorted(names):
             yield from ((restore, attached) for attached in attachments[restore.store, name][:1])
+
+
+def _list_agents_with_lost_messages(observations: Observations, restore: Record) -> Iterator[str]:
+    """Yield the name of each agent whose backup lacks a claim, or a send that was handled."""
+    sends = group_records(observations["send"], "number")
+    for message in observations["handled"]:
+        for send in sends[message["number"]][:1]:
+            if send.started_at <= restore["backup_at"]:
+                continue
+            if _precedes_restore(message, restore):
+                yield message["agent"]
+            if _precedes_restore(send, restore) and message.started_at < restore.started_at:
+                yield send["agent"]
+
+
+def _list_agents_with_lost_rotations(observations: Observations, restore: Record) -> Iterator[str]:
+    """Yield the name of each agent whose backup lacks a witnessed key event."""
+    later_samples = (
+        agent
+        for agent in observations["agent"]
+        if _precedes_restore(agent, restore) and agent.started_at > restore["backup_at"]
+    )
+    for first, *samples in group_records(later_samples, "id").values():
+        if any(
+            sample["witnessed"] and get_sequence_number(sample) > get_sequence_number(first)
+            for sample in samples
+        ):
+            yield first["name"]

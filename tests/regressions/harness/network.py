@@ -1,6 +1,7 @@
 """Proxies that block or delay the links between processes."""
 
 import asyncio
+import socket
 import threading
 
 
@@ -29,13 +30,15 @@ class Network:
                 await asyncio.sleep(0.05)
             writer.close()
 
-        async def forward_bytes(reader, writer, limits):
+        async def forward_bytes(reader, writer, limits, source_socket=None):
             byte_count = 0
             try:
                 while (
                     data := await reader.read(1 << 14 if pair in limits else 1 << 18)
                 ) and pair not in self.blocked_pairs:
                     if pair in limits:
+                        # An autotuned buffer holds megabytes, which a slow link needs a minute for.
+                        source_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
                         rate, pause_interval_bytes, pause_seconds = limits[pair]
                         pause_count, byte_count = divmod(
                             byte_count + len(data), pause_interval_bytes
@@ -61,7 +64,9 @@ class Network:
                 return writer.close()
             await asyncio.gather(
                 forward_bytes(reader, upstream[1], {}),
-                forward_bytes(upstream[0], writer, self.download_limits),
+                forward_bytes(
+                    upstream[0], writer, self.download_limits, upstream[1].get_extra_info("socket")
+                ),
             )
 
         server = asyncio.start_server(handle_connection, "127.0.0.1", listen_port)

@@ -14,7 +14,8 @@ use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tempfile::TempDir;
-use zoweave_protocol::{Digest, HubId, OwnerTag, Timestamp, codec};
+use zoweave_node::StoredKeys;
+use zoweave_protocol::{AgentId, Digest, HubId, OwnerTag, Timestamp, codec};
 use zoweave_runtime::files;
 use zoweave_runtime::store::disk;
 
@@ -120,9 +121,11 @@ impl BackupArguments {
 }
 
 impl RestoreArguments {
+    /// `own_agents` identify a node whose `owner` may lack the tags of its former secrets.
     pub fn restore_backup(
         &self,
         owner: Owner,
+        own_agents: &[AgentId],
         data_directory: &Path,
         output: Output,
     ) -> Result<()> {
@@ -143,7 +146,7 @@ impl RestoreArguments {
             disk::create_store(&data_directory)?;
             disk::mark_store_restored(&data_directory)?;
         } else {
-            let staging = self.stage_store(owner, &data_directory)?;
+            let staging = self.stage_store(owner, own_agents, &data_directory)?;
             if let Some(previous) = &previous {
                 files::rename_durably(&data_directory, previous)?;
             }
@@ -161,13 +164,20 @@ impl RestoreArguments {
         self.wait || (!self.no_wait && std::io::stdout().is_terminal())
     }
 
-    fn stage_store(&self, owner: Owner, data_directory: &Path) -> Result<TempDir> {
+    fn stage_store(
+        &self,
+        owner: Owner,
+        own_agents: &[AgentId],
+        data_directory: &Path,
+    ) -> Result<TempDir> {
         let staging = create_staging_directory(data_directory)?;
         match &self.backup {
-            Some(backup) => copy_own_backup(backup, owner, data_directory, staging.path())
-                .with_context(|| {
-                    format!("cannot restore {}; nothing was changed", backup.display())
-                })?,
+            Some(backup) => {
+                copy_own_backup(backup, owner, own_agents, data_directory, staging.path())
+                    .with_context(|| {
+                        format!("cannot restore {}; nothing was changed", backup.display())
+                    })?
+            }
             None => disk::create_store(staging.path())?,
         }
         disk::mark_store_restored(staging.path())?;
@@ -204,41 +214,54 @@ fn read_manifest(backup: &Path) -> Result<Option<Manifest>> {
 fn copy_own_backup(
     backup: &Path,
     expected: Owner,
+    own_agents: &[AgentId],
     data_directory: &Path,
     staging: &Path,
 ) -> Result<()> {
-    let mut tags = match (read_manifest(backup)?.map(|manifest| manifest.owner), &expected) {
+    let tags = match (read_manifest(backup)?.map(|manifest| manifest.owner), &expected) {
         (None, _) => Vec::new(),
         (Some(Owner::Hub(id)), Owner::Hub(expected_id)) if id == *expected_id => Vec::new(),
         (Some(Owner::Node(tags)), Owner::Node(_)) => tags,
         (Some(owner), _) => bail!("it is a backup of {owner}, not of {expected}"),
     };
     disk::copy_store(backup, staging, disk::CopySource::Backup)?;
-    let Owner::Node(mut expected_tags) = expected else { return Ok(()) };
-    tags.extend(read_agent_tags(staging)?);
-    let is_match =
-        |expected_tags: &[_]| tags.is_empty() || tags.iter().any(|tag| expected_tags.contains(tag));
-    if !is_match(&expected_tags) {
-        // The secret may be absent or damaged, and so may the current data.
-        expected_tags.extend(read_current_agent_tags(data_directory).unwrap_or_default());
+    let (store, _writer) = disk::open_store(staging)?;
+    if let Some(id) = zoweave_hub::read_store_owner(&store) {
+        let is_expected = matches!(expected, Owner::Hub(expected_id) if expected_id == id);
+        ensure!(is_expected, "it is a backup of {}, not of {expected}", Owner::Hub(id));
     }
+    let Owner::Node(expected_tags) = &expected else {
+        ensure!(!zoweave_node::has_own_logs(&store), "it is a backup of a node, not of {expected}");
+        return Ok(());
+    };
+    let agents = zoweave_node::read_stored_keys(&store);
+    let tags: BTreeSet<_> = agents.iter().map(|agent| agent.owner_tag).chain(tags).collect();
+    // Releases before 0.3 recorded no tag of a replaced secret, but its agents keep their identifiers.
+    let ids: BTreeSet<_> = agents.iter().map(|agent| agent.key_state.agent).collect();
+    if tags.is_empty()
+        || expected_tags.iter().any(|tag| tags.contains(tag))
+        || own_agents.iter().any(|id| ids.contains(id))
+    {
+        return Ok(());
+    }
+    // The secret may be absent or damaged, and so may the current data.
+    let current_agents = read_current_agents(data_directory).unwrap_or_default();
+    let is_match = |agent: &StoredKeys| {
+        tags.contains(&agent.owner_tag) || ids.contains(&agent.key_state.agent)
+    };
     ensure!(
-        expected_tags.is_empty() || is_match(&expected_tags),
+        (expected_tags.is_empty() && current_agents.is_empty())
+            || current_agents.iter().any(is_match),
         "it is a backup of a node with another rotation secret, and would clone that node; on a new host, first put back the node's secrets directory"
     );
     Ok(())
 }
 
-fn read_agent_tags(store_directory: &Path) -> Result<BTreeSet<OwnerTag>> {
-    let agents = zoweave_node::read_stored_keys(&disk::open_store(store_directory)?.0);
-    Ok(agents.iter().map(|agent| agent.owner_tag).collect())
-}
-
 /// Reads a copy, since opening a store can change its files.
-fn read_current_agent_tags(data_directory: &Path) -> Result<BTreeSet<OwnerTag>> {
+fn read_current_agents(data_directory: &Path) -> Result<Vec<StoredKeys>> {
     let copy = create_staging_directory(data_directory)?;
     disk::copy_store(data_directory, copy.path(), disk::CopySource::DataDirectory)?;
-    read_agent_tags(copy.path())
+    Ok(zoweave_node::read_stored_keys(&disk::open_store(copy.path())?.0))
 }
 
 /// Creates a private directory beside `target`, on the same file system.

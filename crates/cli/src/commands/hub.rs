@@ -169,6 +169,7 @@ async fn restore_hub(arguments: RestoreArguments, output: Output) -> Result<()> 
     let directory = HubDirectory::load(&arguments.directory)?;
     arguments.restore_backup(
         Owner::Hub(directory.read_key()?.public_key().into()),
+        &[],
         &directory.common.data_directory,
         output,
     )?;

@@ -106,7 +106,13 @@ fn read_owner(directory: &NodeDirectory) -> Result<Owner> {
 
 async fn restore_node(arguments: RestoreArguments, output: Output) -> Result<()> {
     let directory = NodeDirectory::load(&arguments.directory)?;
-    arguments.restore_backup(read_owner(&directory)?, &directory.common.data_directory, output)?;
+    let own_agents = FileKeyring::new(&directory.common.secrets_directory).list_rekeyed_agents();
+    arguments.restore_backup(
+        read_owner(&directory)?,
+        &own_agents,
+        &directory.common.data_directory,
+        output,
+    )?;
     if arguments.should_wait() {
         print_status(&directory, true, output).await?;
         let agents = directory.create_client()?.list_agents().await?;

@@ -22,7 +22,7 @@ pub struct NodeStatus {
     pub acting_primary: Option<String>,
     /// The name of the hub through which the node is connected, while the direct path fails.
     pub transit_hub: Option<String>,
-    /// The node is connected, and no agent is still `attaching` or `recovering`.
+    /// The node is connected, and no agent is still `attaching`, `recovering` or `awaiting_notice`.
     pub ready: bool,
     /// The node refuses new messages and agents until its disk has free space.
     pub is_disk_full: bool,

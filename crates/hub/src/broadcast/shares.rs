@@ -6,6 +6,10 @@
 //! an account may publish while `used < 2 * free^2`, both as fractions of the pool. The first
 //! flooder gets a half, the next a fifth, and `n` of them leave about `1 / 2n`. With a linear limit
 //! they would leave `2^-n`. journal/limits.md has the alternatives.
+//!
+//! An invitation's agents share its accounts. So each pool has a **reserve** in the other half of the
+//! quota, for the emergency rotations and the evidence that those accounts refuse. The same rule
+//! divides it among owners, and one agent gets only a few rotations from it.
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::bulletin::BulletinId;
@@ -23,6 +27,12 @@ use crate::{Context, table_ids};
 
 /// The hub's own group has the quota divided by this, and the other pools together as much again.
 const OWN_POOL_DIVISOR: u64 = 4;
+/// A reserve has the size of its pool divided by this.
+const RESERVE_DIVISOR: u64 = 2;
+/// Per agent and retention, at each member of its group.
+const MAX_RESERVED_ROTATION_COUNT: u8 = 2;
+/// A node can invent owner tags, and all accounts for evidence share one row.
+const OWNER_BUCKET_COUNT: u16 = 4096;
 /// The usual number, so that a small federation can grow without shrinking the pools in use.
 const MIN_COSIGNED_GROUP_COUNT: usize = 5;
 /// Charges are saved once a minute, or once they exceed the quota divided by this. So an ordinary
@@ -39,6 +49,8 @@ pub(super) struct Shares {
     usage: Usage,
     unsaved_charges: HashMap<Account, u64>,
     unsaved_bytes: u64,
+    /// When this process first charged a rotation of each agent to a reserve, and how many.
+    reserved_rotations: HashMap<AgentId, (Timestamp, u8)>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -59,13 +71,28 @@ enum Content {
     Evidence,
     /// Any hub can make a group publish these again, so they must not use up another account.
     ContestedRotations,
+    /// Emergency rotations beyond the invitation's share.
+    ReservedRotations {
+        owner_bucket: u16,
+    },
+    /// Evidence beyond the invitation's share.
+    ReservedEvidence {
+        owner_bucket: u16,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct PoolKey {
+    home: Option<HubId>,
+    quota: Quota,
+    is_reserve: bool,
 }
 
 /// The bytes published within the retention.
 #[derive(Default)]
 struct Usage {
     accounts: HashMap<Account, u64>,
-    pools: HashMap<(Option<HubId>, Quota), u64>,
+    pools: HashMap<PoolKey, u64>,
 }
 
 impl Shares {
@@ -92,12 +119,19 @@ impl Shares {
             false => Content::OrdinaryRotations,
         };
         let home = event.prior_home_hub();
-        let account = Account::for_agent(context, witness, event.agent(), home, content);
+        let mut account = Account::for_agent(context, witness, event.agent(), home, content);
         let byte_count = codec::compute_encoded_size(event) as u64;
-        self.check_share(context, witness, account, byte_count).then(|| {
-            self.charge_bytes(context, account, byte_count);
-            account
-        })
+        if !self.check_share(context, witness, account, byte_count) {
+            account = self.find_reserve(context, witness, account, event.agent(), byte_count)?;
+            let (_, rotation_count) =
+                self.reserved_rotations.entry(event.agent()).or_insert((context.io.now.wall, 0));
+            if *rotation_count == MAX_RESERVED_ROTATION_COUNT {
+                return None;
+            }
+            *rotation_count += 1;
+        }
+        self.charge_bytes(context, account, byte_count);
+        Some(account)
     }
 
     /// Charges `evidence`, or returns false if its account has used its share. Anyone can fork an
@@ -120,8 +154,9 @@ impl Shares {
             account.invitation = reporter;
         }
         let byte_count = codec::compute_encoded_size(evidence) as u64 + BULLETIN_OVERHEAD_BYTES;
-        let is_admitted = self.check_share(context, witness, account, byte_count);
-        if is_admitted {
+        let account = (self.check_share(context, witness, account, byte_count).then_some(account))
+            .or_else(|| self.find_reserve(context, witness, account, evidence.agent(), byte_count));
+        if let Some(account) = account {
             self.usage.add_bytes(account, byte_count);
             store_charges(
                 &mut context.io.store,
@@ -129,7 +164,7 @@ impl Shares {
                 [(account, byte_count)],
             );
         }
-        is_admitted
+        account.is_some()
     }
 
     pub fn charge_bytes(&mut self, context: &mut Context, account: Account, byte_count: u64) {
@@ -152,15 +187,41 @@ impl Shares {
     }
 
     pub fn delete_expired(&mut self, context: &mut Context) {
-        let ranges = list_expired_ranges(context).into_iter();
-        let rows: Vec<_> =
-            ranges.flat_map(|range| context.io.store.scan(&CHARGES, range, usize::MAX)).collect();
+        let ranges = list_expired_ranges(context);
+        self.reserved_rotations
+            .retain(|_, (time, _)| !ranges.iter().any(|range| range.contains(time)));
+        let rows: Vec<_> = ranges
+            .into_iter()
+            .flat_map(|range| context.io.store.scan(&CHARGES, range, usize::MAX))
+            .collect();
         for (time, charges) in rows {
             for (account, byte_count) in charges {
                 self.usage.remove_bytes(account, byte_count);
             }
             context.io.store.delete(&CHARGES, &time);
         }
+    }
+
+    /// Returns the account in the reserve that admits what `refused` did not, if there is one.
+    fn find_reserve(
+        &self,
+        context: &Context,
+        witness: &Witness,
+        refused: Account,
+        agent: AgentId,
+        byte_count: u64,
+    ) -> Option<Account> {
+        let entry = witness.get_hosted_agent(context, refused.pool?, agent)?;
+        let [first, second, ..] = entry.record.registration?.owner_tag.0;
+        let owner_bucket = u16::from_be_bytes([first, second]) % OWNER_BUCKET_COUNT;
+        let content = match refused.content {
+            Content::EmergencyRotations => Content::ReservedRotations { owner_bucket },
+            Content::Evidence => Content::ReservedEvidence { owner_bucket },
+            _ => return None,
+        };
+        let account = Account { content, ..refused };
+        let pool_bytes = compute_pool_bytes(context, witness, account);
+        self.usage.is_within_share(account, byte_count, pool_bytes).then_some(account)
     }
 
     fn check_share(
@@ -191,16 +252,23 @@ impl Account {
         Self { pool, invitation: invitation.flatten(), content }
     }
 
-    fn pool_key(self) -> (Option<HubId>, Quota) {
-        let is_evidence = self.content == Content::Evidence;
-        (self.pool, if is_evidence { Quota::Evidence } else { Quota::Rotations })
+    fn pool_key(self) -> PoolKey {
+        let (quota, is_reserve) = match self.content {
+            Content::Evidence => (Quota::Evidence, false),
+            Content::ReservedEvidence { .. } => (Quota::Evidence, true),
+            Content::ReservedRotations { .. } => (Quota::Rotations, true),
+            _ => (Quota::Rotations, false),
+        };
+        PoolKey { home: self.pool, quota, is_reserve }
     }
 
     fn describe_refusal(self, context: &Context) -> String {
         let content = match self.content {
             Content::OrdinaryRotations => "ordinary rotations",
-            Content::EmergencyRotations => "emergency rotations",
-            Content::Evidence => "evidence",
+            Content::EmergencyRotations | Content::ReservedRotations { .. } => {
+                "emergency rotations"
+            }
+            Content::Evidence | Content::ReservedEvidence { .. } => "evidence",
             Content::ContestedRotations => "contested rotations",
         };
         let hub = context.federation.format_hub_name(self.pool.unwrap_or(context.hub_id));
@@ -250,10 +318,10 @@ fn store_charges(
 }
 
 fn compute_pool_bytes(context: &Context, witness: &Witness, account: Account) -> u64 {
-    let (pool, quota) = account.pool_key();
-    let own_pool_bytes =
-        quota.compute_bytes(context.config.rotation_quota_bytes) / OWN_POOL_DIVISOR;
-    if pool == Some(context.hub_id) {
+    let PoolKey { home, quota, is_reserve } = account.pool_key();
+    let divisor = OWN_POOL_DIVISOR * if is_reserve { RESERVE_DIVISOR } else { 1 };
+    let own_pool_bytes = quota.compute_bytes(context.config.rotation_quota_bytes) / divisor;
+    if home == Some(context.hub_id) {
         return own_pool_bytes;
     }
     own_pool_bytes / (witness.count_cosigned_groups().max(MIN_COSIGNED_GROUP_COUNT) as u64 + 1)

@@ -29,6 +29,8 @@ const SEARCH_RATE: Rate = Rate { tokens_per_second: 4_000, burst_tokens: 40_000 
 const SEARCH_COST: u64 = 10;
 /// A node's searches also count towards its invitation's reads, whichever link they use.
 const READS_PER_TOKEN: usize = 4;
+/// A card's signature check. The default burst admits over 300,000 updates.
+const READS_PER_UPDATE: usize = 64;
 /// The searching node has its own timeout, so an unanswered search is simply evicted.
 const FORWARD_CAPACITY: usize = 16_384;
 const BUCKET_CAPACITY: usize = 16_384;
@@ -52,7 +54,9 @@ impl Directory {
     ) {
         match (context.links.get_role(link), frame) {
             (Some(LinkRole::Node), DirectoryFrame::Update { tag, agent, entry, is_new }) => {
-                if sessions.get_attached_link(agent) == Some(link) {
+                if sessions.get_attached_link(agent) == Some(link)
+                    && context.charge_reads(link, READS_PER_UPDATE)
+                {
                     update_card(context, witness, link, tag, agent, &entry, is_new);
                 }
             }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use humantime::format_duration;
 use zoweave_protocol::AlertKind;
+use zoweave_runtime::machine::DISK_STALL_THRESHOLD;
 
 use super::{
     CheckResult, Condition, DuplicateDetector, Finding, assess_quorum, format_hub_names, views,
@@ -35,6 +36,8 @@ const DISK_FULL: Condition = Condition::error(
     "Disk full",
     "free space or enlarge the disk; never delete files in data_directory",
 );
+const DISK_STALLED: Condition =
+    Condition::error("Disk stalled", "check the disk of data_directory and the kernel log");
 const MAIL_DELAYED: Condition = Condition::warning(
     "Mail delayed",
     "check this host's network, then contact the operators of these hubs",
@@ -113,6 +116,12 @@ impl Assessor<'_> {
     }
 
     fn check_storage(&self) -> CheckResult {
+        if self.context.io.is_disk_stalled() {
+            return (
+                Some(DISK_STALLED),
+                format!("the disk has completed no sync for {DISK_STALL_THRESHOLD:?}"),
+            );
+        }
         match self.context.io.store.is_disk_full() {
             true => (Some(DISK_FULL), "the disk is full, so envelopes are refused".to_owned()),
             false => (None, "the hub stores envelopes".to_owned()),

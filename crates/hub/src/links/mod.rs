@@ -140,6 +140,15 @@ impl Links {
         (credential.home == home).then_some(credential.invitation)
     }
 
+    /// Lists each node link and tunnel, with the hub and the invitation that admitted it.
+    pub(crate) fn list_credentials(
+        &self,
+    ) -> impl Iterator<Item = (LinkId, (HubId, Option<InvitationId>))> {
+        let nodes =
+            self.invitations.iter().map(|(&link, node)| (link, (node.home, Some(node.invitation))));
+        nodes.chain(self.tunnels.iter().map(|(&link, &owner)| (link, owner)))
+    }
+
     pub(crate) fn list_links(&self) -> Vec<(LinkId, LinkRole)> {
         self.roles.iter().map(|(&link, &role)| (link, role)).collect()
     }
@@ -265,12 +274,8 @@ impl Context<'_> {
 
     /// Closes the links and the tunnels of an invitation that `home` has revoked, and counts them.
     pub(crate) fn close_invitation_links(&mut self, home: HubId, id: InvitationId) -> usize {
-        let Links { invitations, tunnels, .. } = &*self.links;
-        let links = invitations
-            .keys()
-            .filter(|link| (invitations[*link].home, invitations[*link].invitation) == (home, id));
-        let links = links.chain(tunnels.keys().filter(|link| tunnels[*link] == (home, Some(id))));
-        let links = Vec::from_iter(links.copied());
+        let revoked = self.links.list_credentials().filter(|(_, owner)| *owner == (home, Some(id)));
+        let links = Vec::from_iter(revoked.map(|(link, _)| link));
         links.iter().for_each(|&link| self.close_link(link));
         links.len()
     }
@@ -362,7 +367,7 @@ impl Context<'_> {
     pub(crate) fn handle_link_status(&mut self, link: LinkId, status: LinkStatus) {
         if let Some(LinkRole::OutboundHub(hub)) = self.links.get_role(link) {
             self.update_dialer(hub, |dialer, io, _| dialer.handle_status(io, status));
-            if status == LinkStatus::Stalled {
+            if matches!(status, LinkStatus::Stalled | LinkStatus::StalledInTransfer) {
                 self.emit(Event::PeerStalled { hub });
             }
         }

@@ -43,6 +43,16 @@ impl Context<'_> {
         }
     }
 
+    /// Closes the tunnels of the hubs that have left the federation, and what their tickets opened.
+    pub(crate) fn close_links_of_removed_hubs(&mut self) {
+        let credentials = self.links.list_credentials();
+        let removed = credentials
+            .filter(|(_, (hub, _))| self.federation.get_hub(*hub).is_none() && *hub != self.hub_id);
+        for (link, _) in Vec::from_iter(removed) {
+            self.close_link(link);
+        }
+    }
+
     /// Checks that `ticket` admits a node to this hub now.
     pub(crate) fn check_ticket(&self, ticket: &Ticket) -> Result<NodeCredential, LinkError> {
         let Ticket { home, invitation, member, .. } = *ticket;

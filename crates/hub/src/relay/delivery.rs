@@ -104,7 +104,9 @@ impl Relay {
             return;
         };
         let key = summary.key;
-        if let Some(link) = routes.sessions.get_attached_link(key.sender) {
+        if let Some(link) = routes.sessions.get_attached_link(key.sender)
+            && !refusal.is_retried_by_hub()
+        {
             context.io.send_early(link, EarlyFrame::new(RelayFrame::Bounced { key, refusal }));
         }
         let is_final = match refusal {

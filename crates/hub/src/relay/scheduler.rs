@@ -221,6 +221,14 @@ impl Scheduler {
         }
     }
 
+    /// Has the queue continue without a delay, with one envelope per answer.
+    pub fn restart_slow_start(&mut self, queue: QueueId) {
+        if let Some(cursor) = self.cursors.get_mut(&queue) {
+            cursor.slow_start_credit = Some(0);
+            cursor.wake(queue, &mut self.woken);
+        }
+    }
+
     /// Returns how many envelopes a refused queue may transmit. That is at least one, because the
     /// envelopes that consumed its credit may have been lost with their link.
     pub fn get_slow_start_limit(&self, queue: QueueId) -> Option<usize> {

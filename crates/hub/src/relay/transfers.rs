@@ -142,6 +142,14 @@ impl Relay {
             let latency = now.duration_since(entry.sent_at);
             match origin {
                 Origin::Probe(source) => self.answer_probe(source, answer),
+                // The refusal concerns this envelope alone: a smaller one may fit, and one for an
+                // attached recipient needs no space. So it leaves the queue that other streams share.
+                Origin::Backlog(position)
+                    if answer == TransferAnswer::Refused(Refusal::DiskFull) =>
+                {
+                    self.scheduler.restart_slow_start(queue);
+                    self.answered_envelopes.push_back((queue, position, answer))
+                }
                 _ if !self.scheduler.record_answer(now, link, queue, answer) => {
                     self.return_to_backlog(context, InFlight { queue, origin });
                     // The queue is empty if a quota refused the envelope.

@@ -119,6 +119,15 @@ impl Sessions {
                     self.send_verdict(&pending, Verdict::Refused(LoginRefusal::InvalidEvents));
                     continue;
                 }
+                // An acting primary leaves an agent that it cannot add to the home hub.
+                None if pending.home == context.hub_id
+                    || witness
+                        .get_hosted_agent(context, pending.home, pending.login.agent)
+                        .is_some() =>
+                {
+                    self.send_verdict(&pending, Verdict::Refused(LoginRefusal::RotationRateLimit));
+                    continue;
+                }
                 Some(MergeOutcome::Gap { first_missing }) => {
                     pending.next_event = Some(first_missing)
                 }
@@ -145,7 +154,9 @@ impl Sessions {
     ) -> Result<(), LoginRefusal> {
         let (login, now) = (&pending.login, context.io.now.monotonic);
         let Some(entry) = witness.get_hosted_agent(context, pending.home, login.agent) else {
-            if context.io.store.is_disk_full() {
+            if context.io.store.is_disk_full()
+                || witness.is_over_share(context, pending.home, pending.invitation)
+            {
                 return Err(LoginRefusal::DiskFull);
             }
             return self.limiter.admit_creation(context, pending.home, pending.invitation);

@@ -4,8 +4,8 @@
 //! A restore command leaves a mark at each hub. A rollback in place leaves none, but the nodes that kept
 //! running return rollback counters that no member has any more.
 
+use zoweave_protocol::HubId;
 use zoweave_protocol::wire::view::{RollbackCounter, ViewRequest};
-use zoweave_protocol::{HubId, View};
 use zoweave_runtime::store::RestoreMark;
 use zoweave_runtime::{Store, Table};
 
@@ -58,9 +58,7 @@ impl Member {
     }
 
     pub fn raise_min_trusted_number(&mut self, context: &mut Context, number: u64) {
-        if number > self.losses.min_trusted_number
-            && number <= View::compute_max_number(self.group.version)
-        {
+        if number > self.losses.min_trusted_number && number <= self.compute_max_number(context) {
             self.losses.min_trusted_number = number;
             context.io.store.put(&MIN_TRUSTED_NUMBERS, &self.group.home, &number);
         }

@@ -25,6 +25,7 @@ pub(super) const LOG_JOB: Job = Job("session log");
 pub(super) const MAX_PAGE_LENGTH: usize = 4096;
 /// Claims are dropped a row at a time, so a row has a small part of the limit.
 const MAX_ROW_LENGTH: usize = MAX_CLAIM_COUNT / 128;
+const ROW_OVERHEAD_BYTES: u64 = size_of::<(ClaimKey, Timestamp)>() as u64;
 const EXPIRY_SCAN_INTERVAL: Duration = Duration::from_mins(1);
 const SESSION_LOG: AccountKind = AccountKind("session log");
 
@@ -64,6 +65,8 @@ struct ClaimRow {
 pub(super) struct SessionLog {
     home: HubId,
     account: Account,
+    /// The configured `group_bytes`.
+    quota_bytes: u64,
     tag: Tag,
     /// Whether this process set the tag.
     is_live: bool,
@@ -90,14 +93,15 @@ pub(super) fn summarize_entry(entry: &SessionEntry) -> SessionSummary {
 }
 
 impl SessionLog {
-    pub fn load(store: &Store, home: HubId) -> Self {
+    pub fn load(store: &Store, home: HubId, quota_bytes: u64) -> Self {
         let mut log = Self {
             home,
             account: Account::root().child(SESSION_LOG, &home),
+            quota_bytes,
             tag: store.get(&TAGS, &home).unwrap_or_default(),
             is_live: false,
             missing_view: store.get(&MISSING_VIEWS, &home).flatten(),
-            former_logs: FormerLogs::load(store, home),
+            former_logs: FormerLogs::load(store, home, quota_bytes),
             heads: BTreeMap::new(),
             fingerprints: [0; 256],
             next_scan_time: Instant(0),
@@ -118,8 +122,29 @@ impl SessionLog {
     }
 
     /// Entries stay in memory, and another member can invent any number of agents.
-    pub fn is_over_quota(&self, context: &Context) -> bool {
-        self.heads.len() as u64 * Quotas::GROUP_ROW_BYTES > context.config.quotas.group_bytes.0
+    pub fn is_over_quota(&self) -> bool {
+        !self.admits_entry_count(self.heads.len())
+    }
+
+    pub fn admits_entry_count(&self, entry_count: usize) -> bool {
+        entry_count as u64 * Quotas::GROUP_ROW_BYTES <= self.quota_bytes
+    }
+
+    /// Returns how many claims an entry that has `stored_count` may have after it gets `claims`.
+    fn compute_max_claim_count(
+        &self,
+        store: &Store,
+        stored_count: u32,
+        claims: &[LoggedClaim],
+    ) -> usize {
+        if claims.is_empty() || store.check_admission(&self.account, measure_claims(claims)).is_ok()
+        {
+            return MAX_CLAIM_COUNT;
+        }
+        let usage = store.get_usage(&self.account);
+        let is_within_quota =
+            usage.byte_count + usage.item_count * ROW_OVERHEAD_BYTES < self.quota_bytes;
+        (stored_count as usize).max(if is_within_quota { 2 * MAX_ROW_LENGTH } else { 0 })
     }
 
     pub fn describe(&self) -> LogDescription {
@@ -296,9 +321,7 @@ impl SessionLog {
         head.summary.mail_fence = head.summary.mail_fence.max(entry.mail_fence);
         head.horizon = head.horizon.max(entry.horizon);
         head.has_gap |= has_gap;
-        let has_space = entry.claims.is_empty()
-            || io.store.check_admission(&self.account, measure_claims(&entry.claims)).is_ok();
-        let max_count = if has_space { MAX_CLAIM_COUNT } else { head.claim_count as usize };
+        let max_count = self.compute_max_claim_count(&io.store, head.claim_count, &entry.claims);
         for claims in entry.claims.chunks(MAX_ROW_LENGTH) {
             let expiry = claims[claims.len() - 1].expires_at;
             let retention_deadline = io.clock.compute_retention_deadline(expiry);
@@ -312,7 +335,6 @@ impl SessionLog {
             head.next_row_number += 1;
         }
         // The extra row's worth makes one scan serve many reports.
-        let max_count = max_count.max(2 * MAX_ROW_LENGTH);
         if head.claim_count as usize > max_count {
             let is_over_limit = |count| count + MAX_ROW_LENGTH > max_count;
             self.drop_claims(io, agent, &mut head, |count, _, _| is_over_limit(count));
@@ -457,6 +479,6 @@ impl SessionLog {
     }
 }
 
-fn measure_claims(claims: &[LoggedClaim]) -> u64 {
+pub(super) fn measure_claims(claims: &[LoggedClaim]) -> u64 {
     size_of_val(claims) as u64
 }

@@ -139,13 +139,15 @@ impl LogCopy {
             (
                 ViewRequest::ListEntries { mut buckets, .. },
                 ViewReply::EntryList { bucket_count, entries },
-            ) if (1..=buckets.len()).contains(&bucket_count.into()) => {
+            ) if (1..=buckets.len()).contains(&bucket_count.into())
+                && log.admits_entry_count(self.unrequested_agents.keys.len()) =>
+            {
                 self.unrequested_buckets.requeue_unanswered(&mut buckets, bucket_count.into());
                 self.unlisted_buckets.retain(|bucket| !buckets.contains(bucket));
                 self.compare_entries(log, &buckets, entries.into_iter().collect());
             }
             (ViewRequest::ReadEntries { mut agents, .. }, ViewReply::Entries(entries))
-                if (1..=agents.len()).contains(&entries.len()) =>
+                if (1..=agents.len()).contains(&entries.len()) && !log.is_over_quota() =>
             {
                 self.unrequested_agents.requeue_unanswered(&mut agents, entries.len());
                 self.read_entries.extend(agents.into_iter().zip(entries));
@@ -250,10 +252,7 @@ impl Member {
         let deadline =
             request.sent_at + self.detector.get_suspicion_timeout(context, request.peer) / 2;
         let is_late = deadline < context.io.now.monotonic;
-        match self.log.is_over_quota(context) {
-            true => copy.has_failed = true,
-            false => copy.record_reply(&self.log, request.request, reply, is_late),
-        }
+        copy.record_reply(&self.log, request.request, reply, is_late);
     }
 
     /// Answers another member's copy.
@@ -311,7 +310,7 @@ mod tests {
     /// Copies a whole log into an empty one, and returns the request count of each round trip.
     fn copy_log(is_late: impl Fn(usize) -> bool) -> Vec<usize> {
         let hub = SigningKey::from_seed([1; 32]).public_key().into();
-        let log = SessionLog::load(&Store::in_memory(), hub);
+        let log = SessionLog::load(&Store::in_memory(), hub, u64::MAX);
         let fingerprints = (0..=u8::MAX).map(|bucket| (bucket, [1; 16])).collect();
         let mut copy = LogCopy::new(&log, hub, &fingerprints, CopyMode::Replace);
         let mut request_counts = Vec::new();
@@ -337,6 +336,18 @@ mod tests {
     fn copy_of_60_pages_takes_few_round_trips() {
         let request_counts = copy_log(|_| false);
         assert!(request_counts.len() <= 9, "{request_counts:?}");
+    }
+
+    #[test]
+    fn copy_fails_if_the_source_lists_more_entries_than_the_quota_admits() {
+        let log = SessionLog::load(&Store::in_memory(), HubId::MIN, 1 << 20);
+        let fingerprints = (0..=u8::MAX).map(|bucket| (bucket, [1; 16])).collect();
+        let mut copy = LogCopy::new(&log, HubId::MIN, &fingerprints, CopyMode::Replace);
+        while let Some(request @ ViewRequest::ListEntries { .. }) = copy.pop_request(1, 0) {
+            let reply = answer_request(&request);
+            copy.record_reply(&log, request, reply, false);
+        }
+        assert_eq!((copy.has_failed, copy.differing_agents.len()), (true, 4000));
     }
 
     #[test]

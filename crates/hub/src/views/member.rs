@@ -75,7 +75,11 @@ impl Member {
             hub: context.hub_id,
             voter: Voter::load(&context.io.store, group.home),
             losses: GroupLosses::load(&context.io.store, group.home),
-            log: SessionLog::load(&context.io.store, group.home),
+            log: SessionLog::load(
+                &context.io.store,
+                group.home,
+                context.config.quotas.group_bytes.0,
+            ),
             group,
             roles: Roles::default(),
             detector: FailureDetector::default(),

@@ -120,10 +120,13 @@ impl Member {
         match reply {
             ViewReply::FormerEntries { entries, missing_view } if entries.is_empty() => {
                 let batch = self.schedule_batch(now)?;
-                self.missing_log_read.as_mut()?.completion.get_or_insert((batch, missing_view));
+                let read = self.missing_log_read.as_mut()?;
+                // A dishonest primary can make a log name itself, or a later one.
+                let next_view = missing_view.filter(|view| view.number < read.view.number);
+                read.completion.get_or_insert((batch, next_view));
                 None
             }
-            ViewReply::FormerEntries { entries, .. } if !self.log.is_over_quota(context) => {
+            ViewReply::FormerEntries { entries, .. } if !self.log.is_over_quota() => {
                 let last_agent = entries.last().map(|(agent, _)| *agent);
                 for (agent, entry) in entries {
                     if self.log.get_summary(agent).is_none() {

@@ -252,12 +252,17 @@ impl Member {
         let index = self.group.members().position(|member| member == self.hub).unwrap_or_default();
         // The clock keeps a number from repeating even if the whole group has lost its votes. While the
         // promise is ahead of the clock, a random step makes that unlikely.
+        let known_number = self.promised_number().max(self.losses.min_trusted_number);
         let (promised_round, clock) =
-            (self.promised_number() / MAX_MEMBER_COUNT, context.read_bounded_clock().0);
+            (known_number / MAX_MEMBER_COUNT, context.read_bounded_clock().0);
         let max_step = promised_round.saturating_sub(clock).clamp(1, MAX_ROUND_STEP);
         let round = clock.max(promised_round + context.io.rng.random_range(1..=max_step));
         let number = round.saturating_mul(MAX_MEMBER_COUNT).saturating_add(index as u64);
-        self.raise_promise(context, number);
+        if !self.raise_promise(context, number) {
+            // The number exceeds the limit, which has risen by the next attempt.
+            proposal.has_refusal = true;
+            return Phase::PreVote;
+        }
         proposal.last_view = self.voter.votes.accepted;
         self.broadcast_request(context, Purpose::Proposal, ViewRequest::Promise { number });
         Phase::Promise

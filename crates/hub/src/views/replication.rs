@@ -245,7 +245,7 @@ impl Member {
         let Some(backup) = self.backup.as_mut().filter(|Backup { view, stored_frame_count }| {
             (view.primary, view.number) == (primary, number)
                 && index <= *stored_frame_count
-                && !self.log.is_over_quota(context)
+                && !self.log.is_over_quota()
         }) else {
             return Decision::Refuse;
         };

@@ -14,6 +14,7 @@ use zoweave_protocol::{HubId, Instant, View};
 use zoweave_runtime::{Store, Table};
 
 use super::member::Member;
+use super::proposal::MAX_MEMBER_COUNT;
 use super::requests::{OpenRequest, Purpose};
 use super::rollback_guard::RollbackGuard;
 use crate::{Context, table_ids};
@@ -52,6 +53,13 @@ impl Voter {
 impl Member {
     pub fn promised_number(&self) -> u64 {
         self.voter.votes.promised_number
+    }
+
+    /// Returns the highest number that this member admits now. It rises by a round per millisecond, so
+    /// a dishonest member that takes it delays the next view by about a second.
+    pub fn compute_max_number(&self, context: &Context) -> u64 {
+        let clock_number = context.read_bounded_clock().0.saturating_mul(MAX_MEMBER_COUNT);
+        View::compute_max_number(self.group.version).saturating_add(clock_number)
     }
 
     pub fn start_catch_up(&mut self, context: &mut Context) {
@@ -148,7 +156,9 @@ impl Member {
         let accepted = old.accepted.max(other.accepted).max(installed);
         let accepted_number = accepted.map_or(0, |view| view.number);
         let promised_number = old.promised_number.max(other.promised_number).max(accepted_number);
-        if promised_number > View::compute_max_number(self.group.version) {
+        if promised_number > old.promised_number
+            && promised_number > self.compute_max_number(context)
+        {
             return;
         }
         let rollback_counter = (other.rollback_counter)

@@ -109,6 +109,7 @@ impl Member {
     pub fn update_group(&mut self, context: &mut Context, group: Group) {
         if group != self.replica.group {
             self.replica.group = group;
+            self.catch_up.restores.has_fetched_version = true;
             self.frames = FrameQueue::default();
             self.restart_catch_up();
             self.cosigner.iter_mut().for_each(Cosigner::handle_group_change);
@@ -393,8 +394,15 @@ impl Member {
             GroupRequest::ConfirmRenewal { .. } => {}
             GroupRequest::ReportGroupRestore => {
                 if let Some(proposer) = &mut self.proposer {
-                    let replica = &mut self.replica;
-                    proposer.handle_restore_report(context, replica, inbound.peer, requester);
+                    let (replica, restores) = (&mut self.replica, &mut self.catch_up.restores);
+                    let threshold = restores.get_restore_threshold(&replica.group);
+                    restores.is_group_restore_recorded |= proposer.handle_restore_report(
+                        context,
+                        replica,
+                        inbound.peer,
+                        requester,
+                        threshold,
+                    );
                 }
             }
             GroupRequest::StoreNotices { batches, superseded_before } => {

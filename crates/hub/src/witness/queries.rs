@@ -151,6 +151,12 @@ impl Witness {
         })
     }
 
+    /// Whether the key logs of `invitation` have used their share in the group of `home`.
+    pub fn is_over_share(&self, context: &Context, home: HubId, invitation: InvitationId) -> bool {
+        self.get_member(home)
+            .is_some_and(|member| member.replica.is_over_share(context, Some(invitation)))
+    }
+
     /// Returns the agent's entry in the hub's own group, or else in a group that it cosigns for.
     pub fn get_agent(&self, context: &Context, agent: AgentId) -> Option<AgentEntry> {
         self.find_agent(context, agent).map(|(_, entry)| entry)

@@ -48,7 +48,7 @@ fn is_explained(index: &Index, alert: &Alert) -> bool {
         AlertKind::Duplicity => alert.agent.is_some_and(|agent| {
             index.agents[&agent].forks.iter().any(|fork| fork.time <= time)
                 || index.has_gap(index.topology.find_node(agent), -NEVER, -NEVER)
-                    && index.planned_forks.contains(&agent)
+                    && index.has_planned_fork(agent, time)
         }),
         AlertKind::Clone => alert.agent.is_some_and(|agent| index.is_cloned(agent, time)),
         AlertKind::Restored => alert.agent.is_some_and(|agent| index.was_rolled_back(agent, time)),

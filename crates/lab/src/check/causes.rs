@@ -31,21 +31,27 @@ impl Checker<'_> {
                 && let Some(failure) = outcome.failure
                 && failure.reason != FailureReason::SenderRestored
                 && !(is_canceled && failure.reason == FailureReason::TaskEnded)
-                && !index.may_fail(sent, outcome.time)
-                && !index.is_failed_by_rollback(sent, Some(failure.reason), outcome.time)
             {
+                let cause = index.find_failure_cause(sent, Some(failure.reason), outcome.time);
                 let problem = format!("no fault explains a failure as {}", failure.reason);
-                self.report(Category::P4, &problem, [sent.line_index, outcome.line_index]);
+                self.require_cause(cause, &problem, [sent.line_index, outcome.line_index]);
             }
             let mut ends = index.task_ends.get(message).into_iter().flatten();
             if let Some(end) = ends.find(|end| end.node == sent.node && end.reason.is_some())
                 && !(is_canceled && end.reason == Some(TaskState::Canceled.to_string()))
-                && !index.may_fail(sent, end.time)
-                && !index.is_failed_by_rollback(sent, None, end.time)
             {
+                let cause = index.find_failure_cause(sent, None, end.time);
                 let line_indexes = [sent.line_index, end.line_index];
-                self.report(Category::P4, "no fault explains a task's failure", line_indexes);
+                self.require_cause(cause, "no fault explains a task's failure", line_indexes);
             }
+        }
+    }
+
+    /// Counts `cause`, or reports `problem` if there is none.
+    fn require_cause(&mut self, cause: Option<&str>, problem: &str, line_indexes: [usize; 2]) {
+        match cause {
+            Some(cause) => *self.summary.exemptions.entry(cause.to_owned()).or_default() += 1,
+            None => self.report(Category::P4, problem, line_indexes),
         }
     }
 }
@@ -107,27 +113,59 @@ impl Index<'_> {
             .collect()
     }
 
-    /// Whether a node's rollback explains that `sent`, or the task that it opened, failed at `time`.
-    /// A rollback ends tasks on either side, but fails a plain message only if it may have erased
-    /// the recipient's claim.
-    fn is_failed_by_rollback(
+    /// Names the fault that explains why `sent`, or the task that it opened, failed at `time`.
+    fn find_failure_cause(
         &self,
         sent: &Submission,
         reason: Option<FailureReason>,
         time: Time,
-    ) -> bool {
-        let has_rollback = |agent: u32, start: Time| {
-            let faults = self.faults.get_node(self.topology.find_node(agent));
-            let (start, end) = (start - self.clock_error, time + self.clock_error);
-            faults.has_rollback(start, end) || self.may_have_rotated_detached(agent, start, end)
-        };
-        match sent.message.find_task(self.scenario) {
-            Some(_) => has_rollback(sent.sender, -NEVER) || has_rollback(sent.recipient, -NEVER),
-            None => {
-                reason == Some(FailureReason::OutcomeUnknown)
-                    && has_rollback(sent.recipient, sent.called)
-            }
+    ) -> Option<&'static str> {
+        let agents = [sent.sender, sent.recipient];
+        let get_faults = |agent: u32| self.faults.get_node(self.topology.find_node(agent));
+        let (opened, end) = (self.find_earliest_start(sent), time + self.clock_error);
+        let clock_range: Time =
+            agents.map(|agent| get_faults(agent).compute_clock_range(end)).iter().sum();
+        let expiry = opened + convert_to_time(self.scenario.settings.message_ttl);
+        if expiry <= end + clock_range + MILLISECOND {
+            return Some("expiry");
         }
+        // An interruption ends tasks on either side, but fails a plain message only through the
+        // recipient's claim.
+        let interruption = if sent.message.find_task(self.scenario).is_some() {
+            let (start, sender_faults) = (opened - self.clock_error, get_faults(sent.sender));
+            let is_retried_after_restore = sender_faults.has_rollback(-NEVER, end)
+                && sender_faults.not_running.overlaps(sent.called, sent.time);
+            (agents.into_iter().find_map(|agent| self.find_interruption(agent, start, end)))
+                .or(is_retried_after_restore.then_some("retry_after_restore"))
+        } else if reason == Some(FailureReason::OutcomeUnknown) {
+            self.find_interruption(sent.recipient, sent.called - self.clock_error, end)
+        } else {
+            None
+        };
+        interruption
+            .or_else(|| agents.into_iter().find_map(|agent| self.find_permanent_fault(agent, end)))
+    }
+
+    /// Names a fault from `start` to `end` that ends the agent's claims and open tasks.
+    fn find_interruption(&self, agent: u32, start: Time, end: Time) -> Option<&'static str> {
+        let node = self.topology.find_node(agent);
+        let faults = self.faults.get_node(node);
+        if faults.has_rollback(start, end)
+            || faults.has_rollback(-NEVER, end) && self.has_recovered_since(agent, start)
+        {
+            Some("node_restore")
+        } else if self.may_have_rotated_detached(agent, start, end) {
+            Some("detached_emergency_rotation")
+        } else if self.planned_consumer_kills.range((node, -NEVER)..=(node, end)).next().is_some() {
+            Some("killed_consumer")
+        } else {
+            faults.application_stops.overlaps(start, end).then_some("stopped_application")
+        }
+    }
+
+    fn has_recovered_since(&self, agent: u32, start: Time) -> bool {
+        let recoveries = self.agents.get(&agent).map_or(&[][..], |records| &records.recoveries);
+        recoveries.iter().any(|recovery| start <= recovery.time)
     }
 
     /// Whether an emergency rotation took effect from `start` to `end`, before the agent had attached
@@ -136,25 +174,14 @@ impl Index<'_> {
         let node = self.topology.find_node(agent);
         let settling_time = self.compute_settling_time(self.topology.find_hub(agent));
         let mut rotations = self.planned_emergency_rotations.range((agent, -NEVER)..=(agent, end));
-        let recoveries = self.agents.get(&agent).map_or(&[][..], |records| &records.recoveries);
         rotations.any(|&(_, at)| {
             self.has_gap(node, at - settling_time, at)
-                && recoveries.iter().any(|recovery| at.max(start) <= recovery.time)
+                && self.has_recovered_since(agent, at.max(start))
         })
     }
 
-    /// Whether `sent`, or the task that it opened, may have failed by `time` without a rollback.
-    fn may_fail(&self, sent: &Submission, time: Time) -> bool {
-        let (time, agents) = (time + self.clock_error, [sent.sender, sent.recipient]);
-        let get_faults = |&agent: &u32| self.faults.get_node(self.topology.find_node(agent));
-        let clock_range: Time =
-            agents.iter().map(|agent| get_faults(agent).compute_clock_range(time)).sum();
-        self.compute_earliest_expiry(sent) <= time + clock_range + MILLISECOND
-            || agents.into_iter().any(|agent| self.is_disrupted(agent, time))
-    }
-
-    /// A task's messages end with the task, which ends when any of them expires.
-    fn compute_earliest_expiry(&self, sent: &Submission) -> Time {
+    /// A task's messages end with the task, so they share the start of its request.
+    fn find_earliest_start(&self, sent: &Submission) -> Time {
         let request = sent.message.find_task(self.scenario).map(|task| {
             let records = self.messages.get(&task)?;
             // A worker's shard has only the handler of the request.
@@ -162,28 +189,35 @@ impl Index<'_> {
             records.submission.as_ref().map(|request| request.scheduled).or(handled_at)
         });
         request.flatten().unwrap_or(sent.scheduled).max(0)
-            + convert_to_time(self.scenario.settings.message_ttl)
     }
 
-    fn is_disrupted(&self, agent: u32, time: Time) -> bool {
+    /// Names a fault until `time` after which any message of the agent can fail.
+    fn find_permanent_fault(&self, agent: u32, time: Time) -> Option<&'static str> {
         let node = self.topology.find_node(agent);
-        let has_lost_group = |home| {
-            let restored =
-                self.list_group(home).filter(|&hub| self.faults.get_hub(hub).has_lost_data(time));
-            2 * restored.count() > self.list_group(home).count()
-        };
-        self.is_cloned(agent, time)
-            || self
-                .faults
-                .get_node(node)
-                .corruption_times
-                .iter()
-                .any(|&corrupted| corrupted <= time)
-            || self.planned_forks.contains(&agent)
-            || self.nodes_with_killed_consumers.contains(&node)
-            || self.has_gap(node, -NEVER, -NEVER)
-            || self.faults.get_node(node).application_stops.overlaps(-NEVER, time)
-            || self.list_home_hubs(agent, time).any(has_lost_group)
-            || self.may_have_lost_entry(agent, time)
+        if self.is_cloned(agent, time) {
+            Some("clone")
+        } else if self.faults.get_node(node).corruption_times.iter().any(|&start| start <= time) {
+            Some("corruption")
+        } else if self.has_planned_fork(agent, time) {
+            Some("fork")
+        } else if self.has_gap(node, -NEVER, -NEVER) {
+            Some("lost_host")
+        } else if self.list_home_hubs(agent, time).any(|home| self.has_lost_group(node, home, time))
+        {
+            Some("group_restore")
+        } else {
+            self.may_have_lost_entry(agent, time).then_some("lost_session_log_entry")
+        }
+    }
+
+    /// Whether a majority of the group of `home` lost its data until `time`, with no time in between
+    /// to catch up.
+    fn has_lost_group(&self, node: u32, home: u32, time: Time) -> bool {
+        let find_deadline = self.build_settling_deadline(node, home);
+        let list_deadlines = |hub| self.list_log_losses(hub, time).into_iter().map(&find_deadline);
+        self.list_group(home).flat_map(list_deadlines).any(|deadline| {
+            let is_concurrent = |&hub: &u32| list_deadlines(hub).any(|other| other == deadline);
+            2 * self.list_group(home).filter(is_concurrent).count() > self.list_group(home).count()
+        })
     }
 }

@@ -8,11 +8,11 @@ use zoweave_protocol::collections::HashMap;
 use super::ExternalFaults;
 use super::faults::Faults;
 use crate::history::{
-    Alert, Attached, Fork, Handler, History, Line, Lookup, Marker, Move, Outcome, Pin, Record,
-    Recovery, RecoveryProbe, Rotation, StaleRound, Start, Submission, TaskEnd, Time,
+    Alert, Attached, Fork, Handler, History, Line, Lookup, Marker, Move, NEVER, Outcome, Pin,
+    Record, Recovery, RecoveryProbe, Rotation, StaleRound, Start, Submission, TaskEnd, Time,
     convert_to_time,
 };
-use crate::plan::{MessageNumber, Plan, ProcessKey, Step, Topology};
+use crate::plan::{MessageNumber, Plan, ProcessKey, Topology};
 use crate::scenario::{Action, Scenario};
 
 /// A record and its index in [`History::lines`].
@@ -56,10 +56,12 @@ pub(super) struct Index<'a> {
     /// How far the times of two hosts can differ for one instant.
     pub clock_error: Time,
     pub faults: Faults,
-    pub planned_forks: BTreeSet<u32>,
+    /// Each agent, and the time at which its fork is due.
+    planned_forks: BTreeSet<(u32, Time)>,
     /// Each agent, and the time at which its rotation is due.
     pub planned_emergency_rotations: BTreeSet<(u32, Time)>,
-    pub nodes_with_killed_consumers: BTreeSet<u32>,
+    /// Each node, and the time at which the kill of a consumer is due.
+    pub planned_consumer_kills: BTreeSet<(u32, Time)>,
     pub external_markers: Vec<Marker>,
     pub end_times: BTreeMap<u32, Time>,
     pub messages: HashMap<MessageNumber, MessageRecords<'a>>,
@@ -89,12 +91,18 @@ impl<'a> Index<'a> {
             clock_error: 0,
             external_markers: external_faults.apply(first_start.epoch, topology, &mut faults)?,
             faults,
-            planned_forks: plan.list_target_agents(|action| matches!(action, Action::Fork { .. })),
-            planned_emergency_rotations: list_emergency_rotations(plan).collect(),
-            nodes_with_killed_consumers: (plan
-                .list_target_agents(|action| matches!(action, Action::KillConsumer { .. }))
-                .into_iter())
-            .map(|agent| topology.find_node(agent))
+            planned_forks: list_planned_actions(plan, |action| {
+                matches!(action, Action::Fork { .. })
+            })
+            .collect(),
+            planned_emergency_rotations: list_planned_actions(plan, |action| {
+                matches!(action, Action::Rotate { emergency: true, .. })
+            })
+            .collect(),
+            planned_consumer_kills: list_planned_actions(plan, |action| {
+                matches!(action, Action::KillConsumer { .. })
+            })
+            .map(|(agent, time)| (topology.find_node(agent), time))
             .collect(),
             end_times: BTreeMap::new(),
             messages: HashMap::default(),
@@ -185,6 +193,10 @@ impl<'a> Index<'a> {
         self.faults.has_gap(host, start - self.clock_error, end + self.clock_error)
     }
 
+    pub fn has_planned_fork(&self, agent: u32, end: Time) -> bool {
+        self.planned_forks.range((agent, -NEVER)..=(agent, end)).next().is_some()
+    }
+
     pub fn find_home_hub(&self, agent: u32, time: Time) -> u32 {
         self.list_home_hubs(agent, time).last().expect("an agent has a first hub")
     }
@@ -209,10 +221,12 @@ impl<'a> Index<'a> {
     }
 }
 
-fn list_emergency_rotations(plan: &Plan) -> impl Iterator<Item = (u32, Time)> {
-    let is_emergency =
-        |step: &&Step| matches!(plan.get_action(step), Action::Rotate { emergency: true, .. });
-    plan.steps.iter().filter(is_emergency).flat_map(|step| {
+/// Lists each target agent of the matching actions, and the time at which its step is due.
+fn list_planned_actions(
+    plan: &Plan,
+    is_match: fn(&Action) -> bool,
+) -> impl Iterator<Item = (u32, Time)> {
+    plan.steps.iter().filter(move |step| is_match(plan.get_action(step))).flat_map(|step| {
         let agents = step.instances.iter().map(|&instance| plan.topology.find_agent(instance));
         agents.map(|agent| (agent, convert_to_time(step.at)))
     })

@@ -37,6 +37,7 @@ pub struct Report {
     pub unexpected_exits: u64,
     pub unchecked_messages: u64,
     pub alerts: BTreeMap<&'static str, u64>,
+    pub exemptions: BTreeMap<String, u64>,
     pub traffic: BTreeMap<String, TrafficReport>,
     pub recovery_ms: Percentiles,
     pub notice_recovery_ms: Percentiles,
@@ -104,6 +105,7 @@ impl Report {
             alerts: ALERT_NAMES
                 .map(|name| (name, summary.alerts.get(name).copied().unwrap_or(0)))
                 .into(),
+            exemptions: summary.exemptions.clone(),
             traffic: scenario.traffic.iter().enumerate().map(build_traffic).collect(),
             recovery_ms: summary.recovery.compute_percentiles(),
             notice_recovery_ms: summary.notice_recovery.compute_percentiles(),

@@ -53,6 +53,8 @@ pub struct Summary {
     /// Messages for which a record may have been lost together with a host.
     pub unchecked_message_count: u64,
     pub alerts: BTreeMap<String, u64>,
+    /// Failures of messages and tasks, by the fault that explains them.
+    pub exemptions: BTreeMap<String, u64>,
     pub traffic: BTreeMap<usize, TrafficSummary>,
     pub recovery: Histogram,
     pub notice_recovery: Histogram,
@@ -173,7 +175,7 @@ impl Summary {
         }
         merge_fields!(self, other: checked, unchecked_message_count, alerts, traffic, recovery,
             notice_recovery, mailboxes, revocation, rotation, impersonation, resources,
-            alert_timeline);
+            alert_timeline, exemptions);
         Ok(())
     }
 

@@ -26,6 +26,7 @@ impl Report {
             self.build_task_table(),
             self.build_duration_table(),
             self.build_alert_table(),
+            self.build_exemption_table(),
             self.build_forgery_table(),
             self.build_resource_table(),
             self.build_expectation_table(),
@@ -108,6 +109,12 @@ impl Report {
         add_duration("rotation", self.rotation_ms);
         add_duration("revocation", self.revocation_ms);
         durations
+    }
+
+    fn build_exemption_table(&self) -> Table {
+        let mut exemptions = vec![build_row!["exemption", "failures"]];
+        exemptions.extend(self.exemptions.iter().map(|(name, count)| build_row![name, count]));
+        exemptions
     }
 
     fn build_alert_table(&self) -> Table {

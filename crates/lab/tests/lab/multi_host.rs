@@ -54,16 +54,18 @@ impl Drop for LabProcess {
     }
 }
 
-/// Hub 0 can be the backup of a crashed hub. Its restore then loses the session log, unless a view
-/// change has copied it first, so the checker permits `unconfirmed`.
+/// Hub 0 can be the backup of a crashed hub, whose own session log then survives.
 #[test]
 fn sharded_and_central_checks_agree_after_a_host_resumes() {
-    run_and_compare_checks(200, &[BACKUP_EVENT, ROTATION_EVENT, RESTORE_EVENT]);
+    let report = run_and_compare_checks(200, &[BACKUP_EVENT, ROTATION_EVENT, RESTORE_EVENT]);
+    assert_eq!(report["alerts"]["unconfirmed"], 0);
 }
 
 #[test]
 fn crash_of_nodes_together_with_their_hubs_is_no_restore() {
     let report = run_and_compare_checks(210, &[ROTATION_EVENT, SLOW_CONSUMER_EVENT]);
+    assert_eq!(report["traffic"]["messages"]["delivered_fraction"], 1.0);
+    assert_eq!(report["traffic"]["tasks"]["tasks"]["failed"], serde_json::json!({}));
     assert_eq!(report["alerts"]["unconfirmed"], 0);
 }
 

@@ -41,7 +41,9 @@ impl AgentCommands {
             return self.finish_creation(services, request, creation, None);
         }
         self.discovery.discover_agents(services, Some(request));
-        let has_list = self.discovery.is_complete() && self.has_joined_hub;
+        let default_hub = services.identity.keys.secrets.default_hub();
+        let has_list = self.discovery.is_complete()
+            && (self.has_joined_hub || services.links.get_first_link(default_hub).is_some());
         let min_wait =
             if has_list || wait.is_zero() { MIN_CREATION_TIMEOUT } else { MIN_DISCOVERY_WAIT };
         let deadline = services.context.io.now.monotonic + wait.max(min_wait);

@@ -15,9 +15,7 @@ use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::wire::lookup::RegistrationPage;
 use zoweave_protocol::wire::session::RegisteredAgent;
 use zoweave_protocol::wire::{EarlyFrame, LookupFrame, SessionFrame};
-use zoweave_protocol::{
-    AgentId, HubId, Instant, KeyState, Name, OwnerTag, RotationSecret, key_log,
-};
+use zoweave_protocol::{AgentId, HubId, Instant, KeyState, Name, OwnerTag, key_log};
 use zoweave_runtime::federation::find_last_group;
 use zoweave_runtime::{LinkId, RequestId, Table, Timers};
 
@@ -109,8 +107,7 @@ impl Discovery {
         for source in
             [None, request.filter(|&request| keys.check_supplied_secrets(request).is_ok())]
         {
-            let secrets = keys.secrets.select_secrets(source).unwrap_or_default();
-            self.owner_tags.extend(secrets.iter().map(RotationSecret::derive_owner_tag));
+            self.owner_tags.extend(keys.secrets.index_secrets(source));
         }
         self.federation_version = context.federation.version();
         let searched_count = context.io.store.get(&SEARCHED_HUB_COUNT, &()).unwrap_or(0);
@@ -139,7 +136,7 @@ impl Discovery {
             }
         }
         let mut lists = Vec::from_iter(std::mem::take(&mut self.unnamed_agents));
-        lists.sort_by_key(|((_, tag), _)| keys.secrets.revocations.is_secret_revoked(*tag));
+        lists.sort_by_key(|((_, tag), _)| keys.secrets.is_secret_replaced(*tag));
         for (key, agents) in lists {
             self.adopt_agents(services, key, agents.into_values().collect());
         }
@@ -280,10 +277,10 @@ impl Discovery {
     /// The holder of a revoked secret can register any name, including one that the owner has used.
     fn must_defer_adoption(&self, services: &Services, (hub, owner_tag): ListKey) -> bool {
         let secrets = &services.identity.keys.secrets;
-        secrets.revocations.is_secret_revoked(owner_tag)
+        secrets.is_secret_replaced(owner_tag)
             && self.pending.keys().any(|(other_hub, other_tag)| {
                 [hub, secrets.default_hub()].contains(other_hub)
-                    && !secrets.revocations.is_secret_revoked(*other_tag)
+                    && !secrets.is_secret_replaced(*other_tag)
             })
     }
 
@@ -318,7 +315,7 @@ impl Discovery {
                             (name.parse::<Name>(), KeyState::from_inception(&inception))
                     {
                         if identity.find_agent(&name).is_none()
-                            && !identity.keys.secrets.revocations.is_secret_revoked(owner_tag)
+                            && !identity.keys.secrets.is_secret_replaced(owner_tag)
                         {
                             contacts::remove_restored_alias(context, name.clone());
                         }

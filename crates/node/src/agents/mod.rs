@@ -41,6 +41,8 @@ pub(crate) struct AgentCommands {
     pub discovery: Discovery,
     /// Whether the default hub has admitted this process. Until then it creates no agent.
     has_joined_hub: bool,
+    /// The access list names the hubs at which a restored node can have further agents.
+    has_access_list: bool,
     creations: Creations,
     pending_moves: Vec<PendingMove>,
     /// The commands that wait for the keyring to store their new secret or invitation.
@@ -91,6 +93,14 @@ impl AgentCommands {
                     services.identity.resume_rotations();
                 }
                 services.identity.keys.secrets.supply_secrets(request, secrets);
+                // A recovery of all agents may select none, so that no item would report the error.
+                if let IdentityCommand::Recover { agents, .. }
+                | IdentityCommand::RecoverLostRotations { agents, .. } = &*command
+                    && agents.is_empty()
+                    && let Err(error) = services.identity.keys.check_supplied_secrets(request)
+                {
+                    return services.reply(request, error);
+                }
                 self.discovery.discover_agents(services, Some(request));
                 self.handle_command(services, request, *command);
             }
@@ -175,6 +185,7 @@ impl AgentCommands {
     pub fn handle_event(&mut self, services: &mut Services, event: &Event) {
         match *event {
             Event::StopRequested => self.begin_stop(services),
+            Event::AccessListMerged => self.has_access_list = true,
             Event::LinkUp { .. } => {
                 self.start_pending_moves(services);
                 self.discovery.request_registrations(services);
@@ -241,7 +252,8 @@ impl AgentCommands {
         self.discovery.flush(services);
         let default_hub = services.identity.keys.secrets.default_hub();
         // A creation at a removed hub fails with its own error.
-        self.has_joined_hub |= services.links.get_first_link(default_hub).is_some()
+        self.has_joined_hub |= (services.links.get_first_link(default_hub).is_some()
+            && self.has_access_list)
             || services.context.federation.get_hub(default_hub).is_none();
         self.create_agents(services);
         self.advance_selections(services);

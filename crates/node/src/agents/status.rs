@@ -9,10 +9,12 @@ use zoweave_client::types::{
 };
 use zoweave_protocol::Instant;
 use zoweave_runtime::RequestId;
+use zoweave_runtime::machine::DISK_STALL_THRESHOLD;
 use zoweave_runtime::scheduling::{Coalescer, Spacing};
 
 use super::Services;
 use super::discovery::Discovery;
+use crate::contacts::explain_access_wait;
 use crate::identity::Agent;
 
 /// A status visits each agent, in about 0.5 µs. So polling takes at most a tenth of the node's time.
@@ -64,17 +66,21 @@ impl Services<'_, '_> {
                 usize::from(agent.controller.is_rotating() || agent.controller.lacks_secret);
             agent_reason = agent_reason.or_else(|| agent.explain_wait(self.links));
         }
-        let is_waiting = [AgentState::Attaching, AgentState::Recovering]
-            .iter()
-            .any(|state| agent_counts.contains_key(state));
-        // While other agents are attached, a load balancer must keep the node.
-        let is_waiting = is_waiting
-            || (agent_counts.contains_key(&AgentState::AwaitingNotice)
-                && !agent_counts.contains_key(&AgentState::Attached));
+        let is_waiting =
+            [AgentState::Attaching, AgentState::Recovering, AgentState::AwaitingNotice]
+                .iter()
+                .any(|state| agent_counts.contains_key(state));
+        let access_reason = explain_access_wait(self.context);
+        let is_waiting = is_waiting || access_reason.is_some();
         let default_hub = self.identity.keys.secrets.default_hub();
         let acting_primary = self.links.get_acting_primary(default_hub);
-        let ready =
-            self.links.get_lookup_link().is_some() && !is_waiting && discovery.is_complete();
+        let is_disk_stalled = self.context.io.is_disk_stalled();
+        let ready = !is_disk_stalled
+            && self.links.get_lookup_link().is_some()
+            && !is_waiting
+            && discovery.is_complete();
+        let stall_reason = is_disk_stalled
+            .then(|| format!("the disk has completed no sync for {DISK_STALL_THRESHOLD:?}"));
         NodeStatus {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             process_id: self.context.process_id,
@@ -94,7 +100,12 @@ impl Services<'_, '_> {
             agent_counts,
             rotating_agent_count,
             wait_reason: (!ready)
-                .then(|| agent_reason.or_else(|| self.explain_hub_wait(discovery)))
+                .then(|| {
+                    stall_reason
+                        .or(access_reason)
+                        .or(agent_reason)
+                        .or_else(|| self.explain_hub_wait(discovery))
+                })
                 .flatten(),
         }
     }

@@ -4,6 +4,7 @@
 //! length from the node's budget, or the largest length if it states none, and meanwhile waits in
 //! its socket.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +27,14 @@ pub(super) const MAX_ADMITTED_BYTES: usize = 2 * MAX_BODY_BYTES;
 const MAX_UNUSED_DURATION: Duration = Duration::from_secs(2);
 /// A largest body arrives within this time at 5 Mbit/s. Waits for the budget do not count.
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
+/// Waiting bodies are refused once the budget has not changed for this long, as on a stalled disk.
+/// Each holds a buffer, and cannot notice that its client has left.
+const BUDGET_STALL_TIMEOUT: Duration = Duration::from_secs(30);
+
+tokio::task_local! {
+    /// The reservation of the request's body, until its command takes it.
+    static COMMAND_RESERVATION: Cell<Option<Arc<Reservation>>>;
+}
 
 pub(super) struct BodyBudget {
     free_bytes: watch::Sender<usize>,
@@ -38,7 +47,7 @@ pub(super) struct BodyBudget {
 struct Admission {
     budget: Arc<BodyBudget>,
     /// Takes the reservation of the complete body.
-    holder: mpsc::Sender<Reservation>,
+    holder: mpsc::Sender<Arc<Reservation>>,
 }
 
 struct Reservation {
@@ -72,12 +81,18 @@ pub(super) async fn hold_reservation(
         let _reservation = reservations.recv().await;
         tokio::time::sleep(MAX_UNUSED_DURATION).await;
     };
-    let mut response = std::pin::pin!(next.run(request));
+    let mut response =
+        std::pin::pin!(COMMAND_RESERVATION.scope(Cell::default(), next.run(request)));
     tokio::select! {
         response = &mut response => return response,
         () = hold => {}
     }
     response.await
+}
+
+/// Returns the reservation that the current request's command must hold while it is queued.
+pub(crate) fn take_reservation() -> Option<Box<dyn Send>> {
+    Some(Box::new(COMMAND_RESERVATION.try_with(Cell::take).ok()??))
 }
 
 pub(super) async fn read_body(mut request: Request) -> Result<Bytes, ApiError> {
@@ -92,10 +107,13 @@ pub(super) async fn read_body(mut request: Request) -> Result<Bytes, ApiError> {
         }
     }
     let Admission { budget, holder } = admission.expect("hold_reservation precedes each handler");
-    let mut reservation = Reservation { budget, byte_count: 0 };
+    let mut reservation = Reservation { budget: budget.clone(), byte_count: 0 };
     loop {
         let wait_start = Instant::now();
-        reservation.grow_to(max_size).await;
+        tokio::select! {
+            () = reservation.grow_to(max_size) => {}
+            error = budget.wait_for_stall() => return Err(error),
+        }
         deadline += wait_start.elapsed();
         buffer.reserve_exact(max_size - buffer.len());
         let read_to_end = async {
@@ -105,7 +123,9 @@ pub(super) async fn read_body(mut request: Request) -> Result<Bytes, ApiError> {
         let end = tokio::time::timeout(MAX_UNUSED_DURATION, read_to_end).await.ok().transpose()?;
         reservation.shrink_to(buffer.len());
         if end.is_some() || !read_chunk(&mut body, &mut buffer, deadline).await? {
-            let _ = holder.try_send(reservation);
+            let reservation = Arc::new(reservation);
+            let _ = holder.try_send(reservation.clone());
+            COMMAND_RESERVATION.with(|slot| slot.set(Some(reservation)));
             buffer.shrink_to_fit();
             return Ok(buffer.into());
         }
@@ -149,6 +169,13 @@ impl BodyBudget {
             free_bytes: watch::Sender::new(byte_count),
             admission_order: Mutex::new(()),
         })
+    }
+
+    async fn wait_for_stall(&self) -> ApiError {
+        let mut changes = self.free_bytes.subscribe();
+        while tokio::time::timeout(BUDGET_STALL_TIMEOUT, changes.changed()).await.is_ok() {}
+        let message = format!("the node has stored no large request for {BUDGET_STALL_TIMEOUT:?}");
+        ApiError::new(ErrorCode::Backpressure, message)
     }
 }
 
@@ -208,6 +235,7 @@ mod tests {
         let (sender, mut body_sizes) = mpsc::unbounded_channel();
         let handler = async move |request: Request| {
             sender.send(read_body(request).await.unwrap().len()).unwrap();
+            drop(take_reservation());
             std::future::pending::<()>().await;
         };
         let budget = BodyBudget::new(budget_bytes);

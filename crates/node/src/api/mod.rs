@@ -20,6 +20,7 @@ use axum::routing::get;
 use futures_util::future::BoxFuture;
 use zoweave_client::types::{ApiError, ErrorCode};
 
+pub(crate) use self::large_bodies::take_reservation;
 use self::response::{HttpError, Json};
 pub use self::routes::build_openapi;
 pub use self::tokens::{TokenError, TokenInfo, Tokens};

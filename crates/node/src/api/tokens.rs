@@ -129,15 +129,19 @@ impl Tokens {
         Ok(files::read_text(&self.secrets_directory.join(DEFAULT_TOKEN_FILE))?)
     }
 
-    /// Replaces the default token, which revokes the previous one.
+    /// Replaces the default token, which revokes the previous one. If the new token cannot be written,
+    /// nothing changes.
     pub fn reset_default_token(&self) -> Result<String, TokenError> {
         let (path, token) = (self.secrets_directory.join(DEFAULT_TOKEN_FILE), generate_secret());
         let old_token = path.try_exists()?.then(|| self.read_default_token().unwrap_or_default());
+        let staged_path = path.with_added_extension(&generate_secret()[..16]);
+        files::create_secret_file(&staged_path, &token)
+            .map_err(files::add_context("replace", &path))?;
         if let Some(old_token) = old_token {
             self.mark_revoked(&path, Digest::hash_bytes(old_token.as_bytes()))
                 .map_err(files::add_context("remove", &path))?;
         }
-        files::create_secret_file(&path, &token)?;
+        files::rename_durably(&staged_path, &path)?;
         self.record_revocations()?;
         Ok(token)
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use zoweave_client::types::{Access, AccessRule, Address, ApiError, ErrorCode, ListQuery, Page};
-use zoweave_protocol::{AgentId, Digest, Name};
+use zoweave_protocol::{AgentId, Digest, HubId, Name};
 use zoweave_runtime::{Store, Table};
 
 use crate::table_ids;
@@ -22,12 +22,27 @@ pub(crate) struct AccessRules {
     rules: BTreeMap<Selector, Access>,
     /// The digest of the running command's token, while a hub may still report it as revoked.
     pub unverified_token: Option<Digest>,
+    /// A hub that may have later revocations, and whose invitation a restore has erased.
+    pub awaited_hub: Option<HubId>,
 }
 
 impl AccessRules {
     pub(crate) fn load(store: &Store) -> Self {
         let rows = store.scan(&ACCESS_RULES, .., usize::MAX).into_iter();
-        Self { rules: rows.map(|(_, rule)| rule).collect(), unverified_token: None }
+        Self {
+            rules: rows.map(|(_, rule)| rule).collect(),
+            unverified_token: None,
+            awaited_hub: None,
+        }
+    }
+
+    /// Blocks `selector` in memory only, until [`Self::discard_provisional_blocks`].
+    pub(super) fn add_provisional_block(&mut self, selector: Selector) {
+        self.rules.insert(selector, Access::Block);
+    }
+
+    pub(super) fn discard_provisional_blocks(&mut self, store: &Store) {
+        self.rules = Self::load(store).rules;
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (&Selector, &Access)> {

@@ -1,6 +1,8 @@
 //! Aliases for peers' identifiers, and the allow and block lists.
 
 mod access;
+mod access_keys;
+mod foreign_lists;
 mod replication;
 mod unverified_sends;
 
@@ -14,7 +16,7 @@ use zoweave_runtime::store::RestoreMark;
 use zoweave_runtime::{RequestId, Store, Table};
 
 pub(crate) use self::access::AccessRules;
-pub(crate) use self::replication::{AccessReplication, check_token};
+pub(crate) use self::replication::{AccessReplication, check_token, explain_access_wait};
 pub(crate) use self::unverified_sends::record_unverified_send;
 use crate::command::ContactsCommand;
 use crate::identity::Identity;

@@ -3,20 +3,22 @@
 //! Each change is in the store, in the journal and at the node's hubs. Whichever has the latest
 //! revision supplies it to the others. docs/protocol/access-lists.md specifies the frames.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
-use zoweave_client::types::{AccessRule, Address, ApiError, ErrorCode, Submission};
-use zoweave_protocol::collections::HashMap;
+use zoweave_client::types::{Access, AccessRule, Address, ApiError, ErrorCode, Submission};
+use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::wire::access::{AccessFrame, AccessKey};
 use zoweave_protocol::wire::{EarlyFrame, split_into_batches};
-use zoweave_protocol::{AlertKind, Digest, Instant};
+use zoweave_protocol::{AlertKind, Digest, HubId, Instant};
 use zoweave_runtime::machine::WorkerTask;
 use zoweave_runtime::store::RestoreMark;
-use zoweave_runtime::{LinkId, RequestId, Table};
+use zoweave_runtime::{LinkId, RequestId, Store, Table};
 
 use super::access::format_selector;
+use super::access_keys::{DerivedKeys, derive_keys};
+use super::foreign_lists::ForeignLists;
 use super::unverified_sends;
 use crate::access_journal::{AccessChange, AccessEntry};
 use crate::command::{
@@ -31,24 +33,28 @@ use crate::{Command, Context, Event, Reply, read_stored_keys, table_ids};
 const ENTRIES: Table<String, AccessEntry> = Table::new(table_ids::ACCESS_ENTRIES);
 /// Lets the node reach its list while the rotation secret is off the host.
 const KEY: Table<(), AccessKey> = Table::new(table_ids::ACCESS_KEY);
-/// A directory from before a secret's replacement has only an earlier key, so those lists are still
-/// written. They are not trusted, since their secrets may have leaked.
+/// A directory from before a change of the key has only an earlier key, so those lists are still
+/// written. They are not trusted, since their keys may have leaked.
 const FORMER_KEYS: Table<(), Vec<AccessKey>> = Table::new(table_ids::FORMER_ACCESS_KEYS);
 const MAX_FORMER_KEY_COUNT: usize = 8;
 /// Set until a restored node has merged the lists of its agents' groups.
 const RESTORE_MARK: RestoreMark = RestoreMark::new("access list");
+/// The row has the effect of [`RESTORE_MARK`], for a restore that only a hub has revealed.
+const DETECTED_ROLLBACK: Table<(), ()> = Table::new(table_ids::DETECTED_ACCESS_ROLLBACK);
 const JOURNAL_RETRY_DELAY: Duration = Duration::from_secs(2);
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// How long after the serving hub a standby hub may return a revocation that only it has.
 const STANDBY_ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long after the serving hub's answer a restored node waits for the other members of its groups.
+/// How long after the serving hub's answer the node waits for the other members of its groups.
 const MEMBER_ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+/// Applies instead without a known restore, since each restart pays it while a member is silent.
+const RESTART_MEMBER_TIMEOUT: Duration = Duration::from_millis(1500);
 
 #[derive(Default, Clone, Copy, PartialEq, Eq)]
 enum Phase {
     #[default]
     AwaitingPrimary,
-    /// After a restore. The primary lacks the changes that were made while another member served.
+    /// The primary lacks the changes that were made while another member served.
     AwaitingMembers {
         deadline: Instant,
     },
@@ -57,8 +63,8 @@ enum Phase {
     AwaitingStandbys {
         deadline: Instant,
     },
-    /// An agent of a restored node has moved to a group that the node cannot join.
-    AwaitingInvitation,
+    /// A group that a restored node may have joined since its backup has not returned its list.
+    AwaitingForeignGroup,
     Complete,
 }
 
@@ -66,8 +72,18 @@ enum Phase {
 pub(crate) struct AccessReplication {
     key: Option<AccessKey>,
     former_keys: Vec<AccessKey>,
+    /// The stored [`AccessChange::KeyGeneration`] entries.
+    announcements: Vec<AccessEntry>,
+    /// From pages of foreign lists, until a last page shows whether the list is revoked.
+    foreign_entries: Vec<AccessEntry>,
     /// By link and list.
     hub_copies: BTreeMap<(LinkId, Digest), HubCopy>,
+    foreign_lists: ForeignLists,
+    /// The hubs of [`AccessChange::JoinedHub`] entries that are yet to be compared with the invitations.
+    listed_hubs: Vec<HubId>,
+    /// The lengths of `Keys::foreign_hubs` and of the invitations at the last flush.
+    foreign_hub_count: usize,
+    invitation_count: usize,
     phase: Phase,
     /// This many of the node's first agents no longer keep [`RESTORE_MARK`] set.
     checked_agent_count: usize,
@@ -87,8 +103,8 @@ struct HubCopy {
     is_merged: bool,
     /// When the copy is read again, after the hub has refused a write.
     retry_at: Option<Instant>,
-    /// Until the last frame of the hub's answer, the revision of each subject in it.
-    revisions: HashMap<String, u64>,
+    /// The hub's answer, until its last frame shows whether the list is revoked.
+    entries: Vec<AccessEntry>,
 }
 
 /// Entries for the journal, and the replies that wait until it has been written and read.
@@ -103,8 +119,17 @@ impl AccessReplication {
         let mut replication = Self {
             key: context.io.store.get(&KEY, &()),
             former_keys: context.io.store.get(&FORMER_KEYS, &()).unwrap_or_default(),
+            foreign_hub_count: identity.keys.foreign_hubs.len(),
             ..Self::default()
         };
+        let rows = context.io.store.scan(&ENTRIES, .., usize::MAX);
+        replication
+            .announcements
+            .extend(rows.iter().map(|row| row.1.clone()).filter(is_announcement));
+        replication.is_dirty = replication.key.is_some();
+        if is_restored(&context.io.store) {
+            replication.listed_hubs.extend(rows.iter().filter_map(|row| get_joined_hub(&row.1)));
+        }
         let journal = context.config.access_journal.exchange_entries(&[]).unwrap_or_else(|error| {
             tracing::error!(%error, "only the store and the hubs supply access rules and revocations");
             replication.journal_retry_at = Some(context.io.now.monotonic + JOURNAL_RETRY_DELAY);
@@ -124,6 +149,7 @@ impl AccessReplication {
         let entries = journal.into_iter().chain(rules).collect();
         replication.merge_entries(context, identity, entries);
         replication.next_exchange.entries = list_later_entries(context, &revisions);
+        replication.next_exchange.entries.retain(is_journaled);
         replication
     }
 
@@ -159,19 +185,79 @@ impl AccessReplication {
                 copy.retry_at.get_or_insert(context.io.now.monotonic + WRITE_RETRY_DELAY);
             }
         }
-        let AccessFrame::Entries { list, entries, is_last } = frame else { return };
-        let Some(copy) = self.hub_copies.get_mut(&(link, list)) else { return };
-        let entries: Vec<AccessEntry> =
-            entries.iter().filter_map(|sealed| copy.key.open_entry(sealed)).collect();
-        record_revisions(&mut copy.revisions, &entries);
-        if is_last {
-            copy.is_merged = true;
-            let later_entries = list_later_entries(context, &std::mem::take(&mut copy.revisions));
-            send_entries(context, &copy.key, link, &later_entries);
-        }
-        if !copy.is_trusted {
+        if let (AccessFrame::Page { entries, next }, Some(key)) = (&frame, &self.key)
+            && self.foreign_lists.record_page(context, link, key.derive_list_id(), *next)
+        {
+            let entries = entries.iter().filter_map(|sealed| key.open_entry::<AccessEntry>(sealed));
+            self.foreign_entries.extend(entries);
+            if next.is_none() {
+                let entries = std::mem::take(&mut self.foreign_entries);
+                self.merge_current_list(context, identity, entries);
+            }
             return;
         }
+        let AccessFrame::Entries { list, entries, is_last } = frame else { return };
+        let Some(copy) = self.hub_copies.get_mut(&(link, list)) else { return };
+        copy.entries
+            .extend(entries.iter().filter_map(|sealed| copy.key.open_entry::<AccessEntry>(sealed)));
+        if !is_last {
+            return;
+        }
+        copy.is_merged = true;
+        let (mut entries, mut revisions) = (std::mem::take(&mut copy.entries), HashMap::default());
+        record_revisions(&mut revisions, &entries);
+        let later_entries = list_later_entries(context, &revisions);
+        send_entries(context, &copy.key, link, &later_entries);
+        if copy.is_trusted {
+            self.merge_current_list(context, identity, entries);
+        } else if is_restored(&context.io.store) {
+            // The node may have left this list before it read it.
+            entries.retain(|entry| matches!(entry.change, AccessChange::RevokedToken(_)));
+            self.merge_hub_entries(context, identity, entries);
+        }
+    }
+
+    /// A thief may have written a revoked list. Of its rules only the blocks apply, until the key changes.
+    fn merge_current_list(
+        &mut self,
+        context: &mut Context,
+        identity: &Identity,
+        mut entries: Vec<AccessEntry>,
+    ) {
+        let Some(key) = &self.key else { return };
+        let revocation = AccessChange::RevokedList(key.derive_list_id());
+        let is_revoked = context.io.store.contains(&ENTRIES, &format_subject(&revocation))
+            || entries.iter().any(|entry| entry.change == revocation);
+        for entry in &mut entries {
+            let AccessChange::Rule { agent, sender, access: Some(Access::Block) } = &entry.change
+            else {
+                continue;
+            };
+            let stored = context.io.store.get(&ENTRIES, &format_subject(&entry.change));
+            // All rules of store format 1 have revision 0. Of two such rules, the block wins.
+            if entry.revision == 0 && stored.as_ref().is_some_and(|stored| stored != entry) {
+                entry.revision = 1;
+            }
+            if is_revoked && stored.is_none_or(|stored| stored.revision < entry.revision) {
+                context.access_rules.add_provisional_block((agent.clone(), *sender));
+                let agent = agent.as_ref().and_then(|name| identity.find_agent(name));
+                context.emit(Event::AccessRuleChanged { agent, sender: *sender });
+            }
+        }
+        entries.retain(|entry| !(is_revoked && matches!(entry.change, AccessChange::Rule { .. })));
+        self.merge_hub_entries(context, identity, entries);
+    }
+
+    pub fn handle_link_closed(&mut self, context: &Context, link: LinkId) {
+        self.foreign_lists.handle_link_closed(link, context.io.now.monotonic);
+    }
+
+    fn merge_hub_entries(
+        &mut self,
+        context: &mut Context,
+        identity: &Identity,
+        entries: Vec<AccessEntry>,
+    ) {
         for entry in &entries {
             // The stored revocation may be a repetition, which followed the sends.
             if let AccessChange::RevokedToken(digest) = entry.change
@@ -181,11 +267,13 @@ impl AccessReplication {
                 unverified_sends::revoke_sends(context, digest);
             }
         }
-        let lost_entries = self.merge_entries(context, identity, entries);
-        if !lost_entries.is_empty() {
-            context.raise_alert(AlertKind::Restored, None, describe_loss(&lost_entries));
-            self.next_exchange.entries.extend(lost_entries);
+        let mut lost_entries = self.merge_entries(context, identity, entries);
+        self.listed_hubs.extend(lost_entries.iter().filter_map(get_joined_hub));
+        lost_entries.retain(is_journaled);
+        if let Some(description) = describe_loss(&lost_entries) {
+            context.raise_alert(AlertKind::Restored, None, description);
         }
+        self.next_exchange.entries.extend(lost_entries);
     }
 
     /// Returns the token's digest if a hub may still report it as revoked.
@@ -196,8 +284,14 @@ impl AccessReplication {
     ) -> Result<Option<Digest>, ApiError> {
         check_token(context, call.token_digest)?;
         if !call.is_default_token
+            && sends_or_consumes(&call.command)
+            && let Some(reason) = explain_access_wait(context)
+        {
+            return Err(ApiError::new(ErrorCode::Unavailable, reason));
+        }
+        if !call.is_default_token
             && needs_verified_token(&call.command)
-            && RESTORE_MARK.is_set(&context.io.store)
+            && is_restored(&context.io.store)
         {
             let message = "the node was restored, and no hub has confirmed yet that the bearer token is not revoked";
             return Err(ApiError::new(ErrorCode::Unavailable, message));
@@ -210,15 +304,18 @@ impl AccessReplication {
     }
 
     pub fn flush(&mut self, context: &mut Context, links: &mut Links, identity: &mut Identity) {
-        if std::mem::take(&mut self.is_dirty) {
+        self.is_dirty |= std::mem::take(&mut identity.keys.secrets.may_change_access_key);
+        if self.is_dirty && !self.must_defer_key_change(context, identity) {
+            self.is_dirty = false;
             self.update_key(context, identity);
         }
         self.read_hub_copies(context, links);
+        self.record_joined_hubs(context, identity);
+        self.read_foreign_lists(context, links, identity);
         self.finish_exchange(context, identity);
         self.advance_phase(context, links, identity);
         links.needs_all_members =
-            matches!(self.phase, Phase::AwaitingPrimary | Phase::AwaitingMembers { .. })
-                && RESTORE_MARK.is_set(&context.io.store);
+            matches!(self.phase, Phase::AwaitingPrimary | Phase::AwaitingMembers { .. });
         let is_due = match self.journal_retry_at {
             Some(time) => time <= context.io.now.monotonic,
             None => !self.next_exchange.entries.is_empty(),
@@ -242,7 +339,55 @@ impl AccessReplication {
             _ => None,
         };
         let retry_times = self.hub_copies.values().filter_map(|copy| copy.retry_at);
-        retry_times.chain(self.journal_retry_at).chain(deadline).min()
+        retry_times
+            .chain(self.journal_retry_at)
+            .chain(deadline)
+            .chain(self.foreign_lists.next_timeout())
+            .min()
+    }
+
+    /// Lets the groups that a backup knows name the groups that the node has joined since.
+    fn record_joined_hubs(&mut self, context: &mut Context, identity: &Identity) {
+        let invitations = identity.keys.secrets.invitations();
+        if std::mem::replace(&mut self.invitation_count, invitations.len()) == invitations.len() {
+            return;
+        }
+        let hubs = BTreeSet::from_iter(invitations.iter().map(|invitation| invitation.hub));
+        if hubs.len() > 1 {
+            let build_entry =
+                |hub| AccessEntry { revision: 0, change: AccessChange::JoinedHub(hub) };
+            self.merge_entries(context, identity, hubs.into_iter().map(build_entry).collect());
+        }
+    }
+
+    fn read_foreign_lists(
+        &mut self,
+        context: &mut Context,
+        links: &Links,
+        identity: &mut Identity,
+    ) {
+        let lacks_invitation = |hub: &HubId| !links.has_invitation(*hub);
+        let hubs = &mut identity.keys.foreign_hubs;
+        hubs.extend(self.listed_hubs.drain(..).filter(lacks_invitation));
+        // Such a hub also reveals a rollback in place.
+        if std::mem::replace(&mut self.foreign_hub_count, hubs.len()) != hubs.len()
+            && hubs.iter().any(lacks_invitation)
+        {
+            context.io.store.put(&DETECTED_ROLLBACK, &(), &());
+            self.checked_agent_count = 0;
+            if self.phase == Phase::Complete {
+                self.phase = Phase::AwaitingForeignGroup;
+            }
+        }
+        let is_needed = !hubs.is_empty() && is_restored(&context.io.store);
+        let Some(key) = self.key.as_ref().filter(|_| is_needed) else {
+            context.access_rules.awaited_hub = None;
+            return self.foreign_lists.cancel_reads(context);
+        };
+        hubs.iter().for_each(|&hub| self.foreign_lists.add_group(context, hub));
+        self.foreign_lists.flush(context, key.derive_list_id());
+        context.access_rules.awaited_hub = (hubs.iter().copied().filter(lacks_invitation))
+            .find(|&hub| !self.foreign_lists.has_read_group(context, hub));
     }
 
     fn finish_exchange(&mut self, context: &mut Context, identity: &Identity) -> Option<()> {
@@ -274,12 +419,19 @@ impl AccessReplication {
         if self.phase == Phase::AwaitingPrimary
             && links.list_member_links().any(|(link, is_primary)| is_primary && is_merged(link))
         {
-            self.phase = Phase::AwaitingMembers { deadline: now + MEMBER_ANSWER_TIMEOUT };
+            let timeout = if is_restored(&context.io.store) {
+                MEMBER_ANSWER_TIMEOUT
+            } else {
+                RESTART_MEMBER_TIMEOUT
+            };
+            self.phase = Phase::AwaitingMembers { deadline: now + timeout };
         }
         if let Phase::AwaitingMembers { deadline } = self.phase
             && (deadline <= now
-                || !RESTORE_MARK.is_set(&context.io.store)
-                || links.has_reached_all_members(is_merged))
+// In a failover the home hub is known to be silent, which must not delay a restart.
+|| (!is_restored(&context.io.store) && links.get_acting_primary(identity.keys.secrets.default_hub()).is_some())
+                || (links.has_reached_all_members(is_merged)
+                    && context.access_rules.awaited_hub.is_none()))
         {
             self.phase = Phase::AwaitingJournal;
         }
@@ -295,29 +447,34 @@ impl AccessReplication {
                 false
             }
             Phase::AwaitingStandbys { deadline } => deadline <= now,
-            Phase::AwaitingInvitation => true,
+            Phase::AwaitingForeignGroup => true,
             _ => return,
         };
-        if RESTORE_MARK.is_set(&context.io.store) {
+        if is_restored(&context.io.store) {
+            let has_list = |home| links.get_first_link(home).is_some_and(is_merged);
+            let foreign_hubs = &identity.keys.foreign_hubs;
+            let has_foreign_lists = (foreign_hubs.iter())
+                .all(|&hub| has_list(hub) || self.foreign_lists.has_read_group(context, hub));
             // Only a login shows whether an agent has moved to a group with later changes.
             let is_checked = |agent: &Agent| {
-                let foreign_hub = identity.keys.find_foreign_hub(context, agent.id());
-                let home = foreign_hub.unwrap_or(agent.controller.witness_group());
-                let has_list = links.get_first_link(home).is_some_and(is_merged);
-                if foreign_hub.is_some() || identity.keys.foreign_hubs.contains(&home) {
-                    return has_list || context.federation.get_hub(home).is_none();
-                }
-                is_overdue || !agent.controller.can_attach() || (agent.is_attached() && has_list)
+                let home = agent.controller.witness_group();
+                is_overdue
+                    || !agent.controller.can_attach()
+                    || foreign_hubs.contains(&home)
+                    || (agent.is_attached() && has_list(home))
             };
             let unchecked = identity.keys.iter().skip(self.checked_agent_count);
             let unchecked = unchecked.filter_map(|controller| identity.get_agent(controller.id()));
             self.checked_agent_count += unchecked.take_while(is_checked).count();
             if self.checked_agent_count == identity.keys.iter().len()
-                && (is_overdue || !identity.keys.is_discovering)
+                && has_foreign_lists
+// Without the mark, the next process would not ask the listed hubs for agents.
+&& ((is_overdue && foreign_hubs.is_empty()) || !identity.keys.is_discovering)
             {
                 RESTORE_MARK.clear(&mut context.io.store);
+                context.io.store.delete(&DETECTED_ROLLBACK, &());
             } else if is_overdue {
-                self.phase = Phase::AwaitingInvitation;
+                self.phase = Phase::AwaitingForeignGroup;
                 return;
             }
         }
@@ -329,23 +486,54 @@ impl AccessReplication {
         }
     }
 
+    /// A restored node reads its list before it revokes it, unless the secret would be gone by then.
+    fn must_defer_key_change(&self, context: &Context, identity: &mut Identity) -> bool {
+        let generation = identity.keys.secrets.revocations.access_generation;
+        self.key.is_some()
+            && generation > 0
+            && matches!(self.phase, Phase::AwaitingPrimary | Phase::AwaitingMembers { .. })
+            && self.announcements.iter().all(|entry| entry.revision != generation)
+            && !identity.keys.secrets.has_supplied_secrets()
+            && is_restored(&context.io.store)
+    }
+
     fn update_key(&mut self, context: &mut Context, identity: &mut Identity) {
-        let mut key = identity.keys.secrets.list_secrets().last().map(AccessKey::derive);
-        if key.is_none() && self.key.is_none() {
-            let agents = read_stored_keys(&context.io.store);
-            key = agents.first().map(|agent| AccessKey::derive_from_agent_keys(&agent.keys));
+        let mut derived = derive_keys(&mut identity.keys, &self.announcements);
+        if derived.is_none() && self.key.is_none() {
+            derived = read_stored_keys(&context.io.store).first().map(|agent| DerivedKeys {
+                current_key: AccessKey::derive_from_agent_keys(&agent.keys),
+                former_keys: Vec::new(),
+                announcement: None,
+            });
         }
-        if let Some(key) = key
-            && self.key.as_ref().map(AccessKey::derive_list_id) != Some(key.derive_list_id())
-        {
-            self.former_keys.retain(|former| former.derive_list_id() != key.derive_list_id());
-            self.former_keys.splice(..0, self.key.take());
-            self.former_keys.truncate(MAX_FORMER_KEY_COUNT);
-            context.io.store.put(&FORMER_KEYS, &(), &self.former_keys);
-            context.io.store.put(&KEY, &(), &key);
-            self.key = Some(key);
-            self.hub_copies.clear();
+        let Some(DerivedKeys { current_key, mut former_keys, announcement }) = derived else {
+            return;
+        };
+        let list = current_key.derive_list_id();
+        if self.key.as_ref().map(AccessKey::derive_list_id) == Some(list) {
+            return;
         }
+        context.io.store.put(&KEY, &(), &current_key);
+        let previous_key = self.key.replace(current_key);
+        // Without agents, the previous key may derive from another node's secret.
+        if identity.keys.iter().len() > 0 {
+            former_keys.splice(..0, previous_key);
+            former_keys.append(&mut self.former_keys);
+        }
+        let mut lists: HashSet<Digest> = [list].into_iter().collect();
+        former_keys.retain(|key| lists.insert(key.derive_list_id()));
+        former_keys.truncate(MAX_FORMER_KEY_COUNT);
+        context.io.store.put(&FORMER_KEYS, &(), &former_keys);
+        self.former_keys = former_keys;
+        self.hub_copies.clear();
+        self.foreign_entries.clear();
+        self.foreign_lists.cancel_reads(context);
+        context.access_rules.discard_provisional_blocks(&context.io.store);
+        let revocations = (lists.into_iter().skip(1))
+            .map(|list| AccessEntry { revision: 0, change: AccessChange::RevokedList(list) });
+        let entries =
+            self.merge_entries(context, identity, revocations.chain(announcement).collect());
+        self.next_exchange.entries.extend(entries);
     }
 
     fn read_hub_copies(&mut self, context: &mut Context, links: &Links) {
@@ -358,13 +546,13 @@ impl AccessReplication {
                 continue;
             }
             for (index, key) in self.key.iter().chain(&self.former_keys).cloned().enumerate() {
-                let (list, revisions) = (key.derive_list_id(), HashMap::default());
+                let list = key.derive_list_id();
                 let copy = HubCopy {
                     key,
                     is_trusted: index == 0,
                     is_merged: false,
                     retry_at: None,
-                    revisions,
+                    entries: Vec::new(),
                 };
                 self.hub_copies.insert((link, list), copy);
                 context.io.send_early(link, EarlyFrame::new(AccessFrame::Read { list }));
@@ -374,7 +562,7 @@ impl AccessReplication {
 
     /// Applies the entries that are later than the stored ones, sends them to the hubs and returns them.
     fn merge_entries(
-        &self,
+        &mut self,
         context: &mut Context,
         identity: &Identity,
         mut entries: Vec<AccessEntry>,
@@ -392,6 +580,10 @@ impl AccessReplication {
             }
             is_later
         });
+        for entry in entries.iter().filter(|entry| is_announcement(entry)) {
+            self.announcements.push(entry.clone());
+            self.is_dirty = true;
+        }
         for ((link, _), copy) in &self.hub_copies {
             send_entries(context, &copy.key, *link, &entries);
         }
@@ -406,6 +598,42 @@ pub(crate) fn check_token(context: &Context, digest: Digest) -> Result<(), ApiEr
         true => Err(ApiError::new(ErrorCode::Unauthorized, "the bearer token is revoked")),
         false => Ok(()),
     }
+}
+
+/// Says why named tokens can neither send nor consume, if that is so.
+pub(crate) fn explain_access_wait(context: &Context) -> Option<String> {
+    let hub = context.federation.format_hub_name(context.access_rules.awaited_hub?);
+    Some(format!(
+        "the group of hub {hub} may have revocations that this node's data lacks, so named tokens wait \
+         until that hub answers or leaves the federation"
+    ))
+}
+
+fn sends_or_consumes(command: &Command) -> bool {
+    matches!(
+        command,
+        Command::Outbox(OutboxCommand::Send(_))
+            | Command::Inbox(InboxCommand::Poll(_))
+            | Command::Tasks(_)
+    )
+}
+
+fn get_joined_hub(entry: &AccessEntry) -> Option<HubId> {
+    let AccessChange::JoinedHub(hub) = entry.change else { return None };
+    Some(hub)
+}
+
+/// The keyring has the invitations of the joined hubs.
+fn is_journaled(entry: &AccessEntry) -> bool {
+    get_joined_hub(entry).is_none()
+}
+
+fn is_announcement(entry: &AccessEntry) -> bool {
+    matches!(entry.change, AccessChange::KeyGeneration { .. })
+}
+
+fn is_restored(store: &Store) -> bool {
+    RESTORE_MARK.is_set(store) || store.contains(&DETECTED_ROLLBACK, &())
 }
 
 /// Whether `command` reads stored messages, tasks or events, or changes what a later revocation of its token cannot undo.
@@ -452,6 +680,11 @@ fn format_subject(change: &AccessChange) -> String {
     match change {
         AccessChange::Rule { agent, sender, .. } => format_selector(&(agent.clone(), *sender)),
         AccessChange::RevokedToken(digest) => digest.to_string(),
+        AccessChange::JoinedHub(hub) => format!("hub {hub}"),
+        AccessChange::RevokedList(list) => format!("list {list}"),
+        AccessChange::KeyGeneration { generation, proof } => {
+            format!("generation {generation} {proof}")
+        }
     }
 }
 
@@ -479,12 +712,14 @@ fn send_entries(context: &mut Context, key: &AccessKey, link: LinkId, entries: &
     }
 }
 
-fn describe_loss(entries: &[AccessEntry]) -> String {
+fn describe_loss(entries: &[AccessEntry]) -> Option<String> {
+    let changes = entries.iter().map(|entry| &entry.change);
     let rule_count =
-        entries.iter().filter(|entry| matches!(entry.change, AccessChange::Rule { .. })).count();
-    format!(
-        "a restore had undone {rule_count} changes of access rules and {} revocations of tokens; \
-         the hub has returned them, and they apply again",
-        entries.len() - rule_count
-    )
+        changes.clone().filter(|change| matches!(change, AccessChange::Rule { .. })).count();
+    let token_count =
+        changes.filter(|change| matches!(change, AccessChange::RevokedToken(_))).count();
+    (rule_count + token_count > 0).then(||     format!(
+        "a restore had undone {rule_count} changes of access rules and {token_count} revocations of tokens; \
+         the hub has returned them, and they apply again"
+    ))
 }

@@ -14,13 +14,15 @@ use zoweave_protocol::wire::lookup::{
     MAX_PAGE_LENGTH, Submission, SubmissionOutcome, SubmissionResult,
 };
 use zoweave_protocol::{AgentId, Frame, Group, HubId, Instant, Tip};
+use zoweave_runtime::dialer::Dialer;
 use zoweave_runtime::federation::find_last_group;
 use zoweave_runtime::{LinkId, Timers};
 
 use super::Identity;
 use super::keys::{Controller, Keys, Phase, SigningPermit};
 use super::sessions::Sessions;
-use crate::{Context, Event, links};
+use crate::links::{Links, create_destination};
+use crate::{Context, Event};
 
 /// Follows a failed dial, and an answer that a cosigner is recovering or over its rate limit.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -52,6 +54,7 @@ struct Replication {
 #[derive(Default)]
 struct CosignerLink {
     link: Option<LinkId>,
+    dialer: Dialer,
     unsent: Vec<Request>,
     unanswered: HashMap<u64, Request>,
     delayed: Vec<Request>,
@@ -118,7 +121,10 @@ impl Cosigners {
         })
     }
 
-    pub fn handle_link_closed(&mut self, link: LinkId, now: Instant) {
+    pub fn handle_link_closed(&mut self, link: LinkId, now: Instant, is_refused: bool) {
+        for peer in self.peers.values_mut() {
+            peer.dialer.handle_attempt_failure(link, is_refused);
+        }
         let Some(hub) = self.find_hub(link) else { return };
         self.timers.cancel(&Timer::Close(link));
         let peer = &mut self.peers[&hub];
@@ -127,7 +133,13 @@ impl Cosigners {
         self.timers.set_if_earlier(Timer::Retry(hub), now + RETRY_DELAY);
     }
 
-    pub fn flush(&mut self, context: &mut Context, keys: &Keys, sessions: &Sessions) {
+    pub fn flush(
+        &mut self,
+        context: &mut Context,
+        links: &Links,
+        keys: &Keys,
+        sessions: &Sessions,
+    ) {
         let now = context.io.now.monotonic;
         while let Some(timer) = self.timers.pop_due(now) {
             match timer {
@@ -143,10 +155,22 @@ impl Cosigners {
                 self.send_requests(context, keys, sessions, index);
             }
         }
+        for (&hub, CosignerLink { dialer, .. }) in &mut self.peers {
+            if dialer.next_timeout().is_some_and(|time| time <= now) {
+                let tickets = links.list_transit_tickets(context, hub);
+                let (io, destination) = create_destination(context, hub, &tickets);
+                dialer.handle_timeout(
+                    io,
+                    &destination,
+                    tickets.iter().map(|ticket| (ticket.member, 0)),
+                );
+            }
+        }
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
-        self.timers.next()
+        let dial_times = self.peers.values().filter_map(|peer| peer.dialer.next_timeout());
+        dial_times.chain(self.timers.next()).min()
     }
 
     fn find_hub(&self, link: LinkId) -> Option<HubId> {
@@ -176,6 +200,15 @@ impl Cosigners {
                 self.replications.swap_remove(&id);
                 continue;
             }
+            if peer.link.is_none() {
+                if context.federation.get_hub(hub).is_some() {
+                    let (io, destination) = create_destination(context, hub, &[]);
+                    peer.dialer.dial(io, &destination);
+                    peer.delayed.push(request);
+                    self.timers.set_if_earlier(Timer::Retry(hub), now + RETRY_DELAY);
+                }
+                continue;
+            }
             let events = controller.read_events(
                 &context.io.store,
                 first_event..=tip.sequence_number,
@@ -193,9 +226,8 @@ impl Cosigners {
                 }
             }
         }
+        let Some(link) = peer.link else { return };
         for submissions in frames {
-            peer.link = peer.link.or_else(|| links::dial_hub(context, hub));
-            let Some(link) = peer.link else { return peer.unanswered.clear() };
             context.io.send(link, LookupFrame::SubmitEvents(submissions));
             self.timers.set_if_earlier(Timer::Close(link), now + ACK_TIMEOUT);
         }
@@ -208,6 +240,20 @@ impl Cosigners {
 }
 
 impl Identity {
+    pub(crate) fn handle_link_opened(&mut self, context: &mut Context, link: LinkId) {
+        let mut peers = self.cosigners.peers.iter_mut();
+        if let Some((&hub, peer)) =
+            peers.find(|(_, peer)| peer.dialer.get_attempt_route(link).is_some())
+        {
+            let (io, destination) = create_destination(context, hub, &[]);
+            peer.dialer.handle_link_opened(io, &destination, link);
+            // The link closes when it is idle, so it needs no better route.
+            (peer.link, peer.dialer) = (Some(link), Dialer::default());
+            peer.unsent.append(&mut peer.delayed);
+            self.cosigners.timers.set(Timer::Close(link), context.io.now.monotonic + ACK_TIMEOUT);
+        }
+    }
+
     pub(crate) fn handle_cosigner_frame(
         &mut self,
         context: &mut Context,

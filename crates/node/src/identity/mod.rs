@@ -287,8 +287,8 @@ impl Identity {
         }
     }
 
-    pub(crate) fn handle_link_closed(&mut self, context: &Context, link: LinkId) {
-        self.cosigners.handle_link_closed(link, context.io.now.monotonic);
+    pub(crate) fn handle_link_closed(&mut self, context: &Context, link: LinkId, is_refused: bool) {
+        self.cosigners.handle_link_closed(link, context.io.now.monotonic, is_refused);
         self.sessions.finish_leaving(link);
     }
 
@@ -329,7 +329,7 @@ impl Identity {
         self.run_scheduled_agents(context, links);
         self.send_move_preparations(context, links);
         self.sessions.request_login_grants(context, links);
-        self.cosigners.flush(context, &self.keys, &self.sessions);
+        self.cosigners.flush(context, links, &self.keys, &self.sessions);
         self.keys.secrets.flush(context);
     }
 

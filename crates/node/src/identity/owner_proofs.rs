@@ -3,10 +3,13 @@
 //! Such a group may have lost rotations, so it trusts no signing key. A node that has the rotation
 //! secret vouches for its tip with an owner proof. A restored node may have lost the same rotations.
 //! It vouches only after it has repeated as many as its operator allows for.
+//!
+//! Both may also have lost whole agents, whose names yield the same keys again. So the operator's
+//! bound also applies to each agent that is created from the same secret afterwards.
 
 use std::time::Duration;
 
-use zoweave_protocol::{AgentId, SigningKey};
+use zoweave_protocol::{AgentId, OwnerTag, SigningKey};
 use zoweave_runtime::store::RestoreMark;
 use zoweave_runtime::{Store, Table};
 
@@ -18,6 +21,11 @@ use crate::{Context, table_ids};
 const RESTORE_MARK: RestoreMark = RestoreMark::new("key-logs");
 /// The agents that have not attached since a known restore of this node.
 const RESTORED_LOGS: Table<AgentId, ()> = Table::new(table_ids::RESTORED_LOGS);
+/// The row exists from a known restore until an agent attaches at the default hub, or the operator
+/// gives a bound. Meanwhile that hub's group may have lost the same agents as the node.
+const UNCHECKED_RESTORE: Table<(), ()> = Table::new(table_ids::UNCHECKED_RESTORE);
+/// By secret, the highest `lost_rotation_count` that an agent has repeated.
+const ROTATION_BOUNDS: Table<OwnerTag, u32> = Table::new(table_ids::ROTATION_BOUNDS);
 
 /// What an agent lacks after its hub has asked for an owner proof.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -30,6 +38,10 @@ pub enum OwnerProofState {
 pub(super) fn apply_restore_mark(store: &mut Store, keys: &Keys) {
     if RESTORE_MARK.is_set(store) {
         RESTORE_MARK.clear(store);
+        // A new federation that starts from its secrets alone also looks restored, and must work.
+        if keys.iter().next().is_some() {
+            store.put(&UNCHECKED_RESTORE, &(), &());
+        }
         keys.iter().for_each(|controller| mark_restored_log(store, controller.id()));
     }
 }
@@ -41,6 +53,12 @@ pub(super) fn mark_restored_log(store: &mut Store, id: AgentId) {
 pub(super) fn unmark_restored_log(store: &mut Store, id: AgentId) {
     if store.contains(&RESTORED_LOGS, &id) {
         store.delete(&RESTORED_LOGS, &id);
+    }
+}
+
+pub(super) fn mark_restore_checked(store: &mut Store) {
+    if store.contains(&UNCHECKED_RESTORE, &()) {
+        store.delete(&UNCHECKED_RESTORE, &());
     }
 }
 
@@ -62,13 +80,18 @@ impl Identity {
 
     /// Each repeated rotation is a recovery, so the last one sets the fence above every lost key.
     pub(super) fn continue_lost_rotations(&mut self, context: &mut Context, id: AgentId) {
-        let Some(&(_, target)) = self.rotation_targets.get(&id) else { return };
+        let Some(&(start, target)) = self.rotation_targets.get(&id) else { return };
         let controller = &mut self.keys[id];
         if controller.tip().sequence_number >= target {
             self.rotation_targets.swap_remove(&id);
+            let (store, owner_tag) = (&mut context.io.store, controller.registration().owner_tag);
+            let bound = store.get(&ROTATION_BOUNDS, &owner_tag).unwrap_or(0);
+            store.put(&ROTATION_BOUNDS, &owner_tag, &bound.max(target - start - 1));
+            mark_restore_checked(store);
             unmark_restored_log(&mut context.io.store, id);
             self.sessions.detach(context, id);
         } else if matches!(controller.phase(), Phase::Active) && controller.departure().is_none() {
+            mark_restored_log(&mut context.io.store, id);
             controller.begin_recovery(RecoveryCause::DetachedRotation);
             self.take_over_agent(context, id);
         }
@@ -80,6 +103,13 @@ impl Identity {
         context: &mut Context,
         id: AgentId,
     ) -> Option<Duration> {
+        let may_be_forgotten = self.may_be_forgotten(&context.io.store, id);
+        if may_be_forgotten
+            && !context.io.store.contains(&UNCHECKED_RESTORE, &())
+            && let Some(bound) = self.get_rotation_bound(&context.io.store, id)
+        {
+            self.repeat_lost_rotations(&context.io.store, id, bound);
+        }
         let state = if self.may_have_lost_rotations(&context.io.store, id) {
             OwnerProofState::MissingRotationBound
         } else if self.keys.find_secret(id).is_none() {
@@ -89,6 +119,7 @@ impl Identity {
         };
         // The group cannot tell what a restored node has lost, so its tasks end now.
         if state == OwnerProofState::MissingRotationBound
+            && !may_be_forgotten
             && !self.keys[id].has_recovered_since_start()
         {
             self.keys[id].require_recovery(context, RecoveryCause::Stale);
@@ -119,6 +150,20 @@ impl Identity {
     }
 
     fn may_have_lost_rotations(&self, store: &Store, id: AgentId) -> bool {
-        store.contains(&RESTORED_LOGS, &id) || self.keys[id].is_known_stale()
+        store.contains(&RESTORED_LOGS, &id)
+            || self.keys[id].is_known_stale()
+            || self.may_be_forgotten(store, id)
+    }
+
+    /// Whether a new agent may repeat one that both the node and its group have lost.
+    fn may_be_forgotten(&self, store: &Store, id: AgentId) -> bool {
+        self.keys[id].tip().sequence_number == 0
+            && !self.sessions.describe_state(&self.keys[id]).has_attached
+            && (store.contains(&UNCHECKED_RESTORE, &())
+                || self.get_rotation_bound(store, id).is_some())
+    }
+
+    fn get_rotation_bound(&self, store: &Store, id: AgentId) -> Option<u32> {
+        store.get(&ROTATION_BOUNDS, &self.keys[id].registration().owner_tag)
     }
 }

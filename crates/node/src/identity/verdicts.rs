@@ -9,7 +9,7 @@ use zoweave_runtime::LinkId;
 
 use super::Identity;
 use super::keys::{RecoveryCause, SigningPermit};
-use super::owner_proofs::unmark_restored_log;
+use super::owner_proofs::{mark_restore_checked, unmark_restored_log};
 use super::sessions::{Attachment, LOGIN_RETRY_DELAY, LOGIN_TIMEOUT, SentLogin};
 use crate::links::Links;
 use crate::{Context, Event};
@@ -118,6 +118,9 @@ impl Identity {
                         controller.handle_attach(context, &attachment.notice);
                         unmark_restored_log(&mut context.io.store, id);
                         self.sessions.attach(context, controller, attachment, logged_version);
+                        if self.keys[id].witness_group() == self.keys.secrets.default_hub() {
+                            mark_restore_checked(&mut context.io.store);
+                        }
                         let predecessor = self.sessions.take_predecessor(id, predecessor);
                         if predecessor != Predecessor::Same {
                             context.emit(Event::AttachmentReplaced { agent: id });

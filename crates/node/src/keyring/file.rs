@@ -7,10 +7,10 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 
 use zeroize::Zeroizing;
-use zoweave_protocol::{OwnerTag, RotationSecret};
+use zoweave_protocol::{AgentId, OwnerTag, RotationSecret};
 use zoweave_runtime::files;
 
-use super::{JournalEntry, KeyringError, KeyringStorage};
+use super::{Change, JournalEntry, KeyringError, KeyringStorage};
 
 /// One secret per line, in hexadecimal, from oldest to newest.
 pub const SECRET_FILE_NAME: &str = "rotation.secret";
@@ -73,13 +73,20 @@ impl FileKeyring {
 
     /// Returns the tags of the stored secrets, the removed ones, and those that the journal names.
     pub fn load_owner_tags(&self) -> Result<Vec<OwnerTag>, KeyringError> {
-        // A crash can cut the file short only while the secret file still exists.
-        let mut tags: BTreeSet<_> =
-            serde_json::from_str(&self.read_file(EXPORTED_TAGS_FILE_NAME)?).unwrap_or_default();
+        let mut tags = BTreeSet::from_iter(self.load_exported_tags()?);
         tags.extend(self.load_secrets()?.iter().map(RotationSecret::derive_owner_tag));
         // A damaged journal must not prevent a backup.
         tags.extend(self.load_journal().iter().flatten().flat_map(JournalEntry::list_owner_tags));
         Ok(Vec::from_iter(tags))
+    }
+
+    /// Lists the agents whose secret the journal shows as replaced. A damaged journal has none.
+    pub fn list_rekeyed_agents(&self) -> Vec<AgentId> {
+        let get_agent = |entry| match entry {
+            JournalEntry::Event { agent, change: Change::ReplaceSecret(_), .. } => Some(agent),
+            _ => None,
+        };
+        self.load_journal().into_iter().flatten().filter_map(get_agent).collect()
     }
 
     /// Excludes other processes' changes of the secret file, until the result is dropped.
@@ -196,6 +203,11 @@ impl KeyringStorage for FileKeyring {
         // No key may derive from a secret that is readable but perhaps not durable.
         let result = replace(&text).inspect_err(|_| drop(replace(&existing)));
         result.map_err(|error| KeyringError::Io { path, error })
+    }
+
+    fn load_exported_tags(&self) -> Result<Vec<OwnerTag>, KeyringError> {
+        // A crash can cut the file short only while the secret file still exists.
+        Ok(serde_json::from_str(&self.read_file(EXPORTED_TAGS_FILE_NAME)?).unwrap_or_default())
     }
 
     fn load_journal(&self) -> Result<Vec<JournalEntry>, KeyringError> {

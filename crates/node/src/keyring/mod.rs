@@ -22,6 +22,11 @@ pub trait KeyringStorage: std::fmt::Debug + Send + Sync {
 
     fn append_secret(&self, secret: &RotationSecret) -> Result<(), KeyringError>;
 
+    /// Returns the tags of the secrets that were taken off the host, if the storage records them.
+    fn load_exported_tags(&self) -> Result<Vec<OwnerTag>, KeyringError> {
+        Ok(Vec::new())
+    }
+
     /// The revocations keep their order, and so do the other entries.
     fn load_journal(&self) -> Result<Vec<JournalEntry>, KeyringError>;
 
@@ -46,6 +51,8 @@ pub enum JournalEntry {
     RevokedUndiscoveredKeys(bool),
     /// These secrets are revoked for good. Agents leave them for the latest entry's `successor`.
     RevokedSecrets { owner_tags: Vec<OwnerTag>, successor: OwnerTag, is_emergency: bool },
+    /// The access keys of earlier generations are revoked, since a copy of the data may have leaked.
+    RevokedAccessKeys { next_generation: u64 },
 }
 
 impl JournalEntry {
@@ -66,6 +73,7 @@ impl JournalEntry {
             Self::RevokedKeys { .. }
                 | Self::RevokedUndiscoveredKeys(_)
                 | Self::RevokedSecrets { .. }
+                | Self::RevokedAccessKeys { .. }
         )
     }
 }

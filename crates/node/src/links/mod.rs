@@ -184,6 +184,14 @@ impl Links {
         self.groups[slot.group_index].list_agents(slot.index)
     }
 
+    /// Lists the tickets that permit a tunnel to `hub`.
+    pub(crate) fn list_transit_tickets(&self, context: &Context, hub: HubId) -> Vec<Ticket> {
+        let has_hub =
+            |home| context.federation.get_group(home).is_some_and(|group| group.contains(hub));
+        let groups = self.groups.iter().filter(|(home, _)| has_hub(**home));
+        groups.flat_map(|(_, group)| group.tickets.clone()).collect()
+    }
+
     pub(crate) fn has_invitation(&self, home: HubId) -> bool {
         self.groups.contains_key(&home)
     }
@@ -489,13 +497,15 @@ impl Links {
     }
 
     /// Each change makes the node send its watch list again. So an open lookup link is replaced only
-    /// if its hub has none of the node's agents, and another connected hub has some. A removed hub may
-    /// still run, but the broadcast no longer reaches it.
+    /// if it has stalled, or if its hub has none of the node's agents and another connected hub has
+    /// some. A removed hub may still run, but the broadcast no longer reaches it.
     fn select_lookup_link(&mut self, context: &mut Context) {
         let link = (self.groups.iter())
             .filter(|(_, group)| context.federation.get_hub(group.primary).is_some())
             .filter_map(|(&home, group)| Some((self.get_first_link(home)?, group)))
-            .max_by_key(|&(link, group)| (group.has_agents(), self.lookup_link == Some(link)))
+            .max_by_key(|&(link, group)| {
+                (!group.dialer.is_stalled(), group.has_agents(), self.lookup_link == Some(link))
+            })
             .map(|(link, _)| link);
         if std::mem::replace(&mut self.lookup_link, link) != link {
             context.emit(Event::LookupLinkChanged { link });
@@ -550,7 +560,7 @@ pub(crate) fn dial_hub(context: &mut Context, hub: HubId) -> Option<LinkId> {
     destination.dial(io, Route::Direct)
 }
 
-fn create_destination<'a>(
+pub(crate) fn create_destination<'a>(
     context: &'a mut Context,
     hub: HubId,
     tickets: &'a [Ticket],

@@ -34,6 +34,13 @@ impl Links {
         self.find_standby(link).is_some()
     }
 
+    /// Returns a joined standby link to another hub than that of the lookup link.
+    pub(crate) fn get_standby_watch_link(&self) -> Option<LinkId> {
+        let group_index = self.connections.get(&self.get_lookup_link()?)?.slot.group_index;
+        let standbys = self.groups[group_index].standbys.values();
+        standbys.filter(|standby| standby.is_joined).filter_map(|standby| standby.link).min()
+    }
+
     /// Lists one joined link per member of each group, and whether that member is the primary.
     pub(crate) fn list_member_links(&self) -> impl Iterator<Item = (LinkId, bool)> {
         self.groups.values().flat_map(|group| {

@@ -194,7 +194,9 @@ impl Pipeline {
                 for (entry, answer) in self.transmitter.remove_answered(now, link, acknowledgements)
                 {
                     match entry.state {
-                        InFlight::Message(key) => self.outbox.handle_answer(services, key, answer),
+                        InFlight::Message(key, queue) => {
+                            self.outbox.handle_answer(services, key, queue, answer)
+                        }
                         InFlight::Probe(probe) => {
                             self.outbox.handle_probe_answer(services, *probe, answer)
                         }

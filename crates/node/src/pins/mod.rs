@@ -8,6 +8,7 @@
 mod commands;
 mod resolver;
 mod sender;
+mod standby_watch;
 mod stored_copies;
 mod table;
 mod watch;
@@ -72,6 +73,11 @@ impl Pins {
 
     pub fn is_duplicitous(&self, agent: AgentId) -> bool {
         self.table.is_duplicitous(agent)
+    }
+
+    /// Lets the refused events of `agent` use the disk's reserve, because accepted work waits for them.
+    pub fn permit_reserve(&mut self, agent: AgentId) {
+        self.table.permit_reserve(agent);
     }
 
     /// Stores verified `evidence`, raises the alert and has the hub broadcast it.
@@ -144,7 +150,7 @@ impl Pins {
     ) -> Result<MergeOutcome, AdmissionError> {
         let merge = self.table.compute_merge(&context.io.store, agent, events);
         if initiator == Initiator::Peer && !merge.appended.is_empty() {
-            self.table.admit_events(&context.io.store, (agent, hub), merge.appended.len())?;
+            self.table.admit_events(context.io, (agent, hub), merge.appended.len())?;
         }
         let outcome = self.store_merge(context, hub, merge);
         if outcome != MergeOutcome::Known {

@@ -8,7 +8,8 @@ use zoweave_protocol::key_log::{Merge, merge_events};
 use zoweave_protocol::{
     AgentId, Digest, Evidence, HubId, Instant, KeyEvent, KeyState, Settings, Timestamp, Tip,
 };
-use zoweave_runtime::store::{Account, AccountKind, AdmissionError, Migration};
+use zoweave_runtime::store::{Account, AccountKind, AdmissionError, Migration, ReservePurpose};
+use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 use zoweave_runtime::{Io, Store, Table};
 
 use super::sender::SenderRejection;
@@ -18,6 +19,8 @@ use crate::{Reply, table_ids};
 const PIN_CACHE_CAPACITY: usize = 32_768;
 /// The encoded size of an event with both attachments.
 const EVENT_BYTES: u64 = 512;
+/// The bytes of events that may use the disk's reserve: 16,384 events at once, and about one a minute.
+const RESERVE_RATE: Rate = Rate { tokens_per_second: 8, burst_tokens: 8 << 20 };
 const MILLISECONDS_PER_DAY: u64 = 86_400_000;
 
 const PINS: Table<AgentId, Pin> = Table::new(table_ids::PINS);
@@ -92,7 +95,13 @@ pub(super) struct PinTable {
     cache: Cache<AgentId, Option<Pin>>,
     duplicitous_agents: HashSet<AgentId>,
     /// The pins whose verified next event was refused. Their keys are revoked.
-    incomplete_pins: HashMap<AgentId, AdmissionError>,
+    incomplete_pins: HashMap<AgentId, IncompletePin>,
+    reserve_budget: TokenBucket,
+}
+
+struct IncompletePin {
+    error: AdmissionError,
+    may_use_reserve: bool,
 }
 
 impl PinTable {
@@ -103,6 +112,7 @@ impl PinTable {
             cache: Cache::new(PIN_CACHE_CAPACITY),
             duplicitous_agents,
             incomplete_pins: HashMap::default(),
+            reserve_budget: TokenBucket::default(),
         }
     }
 
@@ -126,21 +136,35 @@ impl PinTable {
     /// A refusal makes the pin unusable until it advances.
     pub fn admit_events(
         &mut self,
-        store: &Store,
+        Io { store, now, .. }: &Io<Reply>,
         (agent, hub): (AgentId, HubId),
         event_count: usize,
     ) -> Result<(), AdmissionError> {
         let account_hub = self.get_pin(store, agent).map(|pin| pin.account_hub);
         let account = build_account(account_hub.unwrap_or(hub));
-        let result = store.check_admission(&account, event_count as u64 * EVENT_BYTES);
-        if let (Some(_), Err(error)) = (account_hub, &result) {
-            self.incomplete_pins.insert(agent, *error);
+        let byte_count = event_count as u64 * EVENT_BYTES;
+        let result = store.check_admission(&account, byte_count);
+        if let (Some(_), Err(error)) = (account_hub, result) {
+            let pin = self
+                .incomplete_pins
+                .entry(agent)
+                .or_insert(IncompletePin { error, may_use_reserve: false });
+            if pin.may_use_reserve
+                && store.can_use_reserve(ReservePurpose::Completion, byte_count)
+                && self.reserve_budget.try_take(RESERVE_RATE, now.monotonic, byte_count)
+            {
+                return Ok(());
+            }
         }
         result
     }
 
+    pub fn permit_reserve(&mut self, agent: AgentId) {
+        self.incomplete_pins.entry(agent).and_modify(|pin| pin.may_use_reserve = true);
+    }
+
     pub fn check_complete(&self, agent: AgentId) -> Result<(), SenderRejection> {
-        self.incomplete_pins.get(&agent).map_or(Ok(()), |&error| Err(error.into()))
+        self.incomplete_pins.get(&agent).map_or(Ok(()), |pin| Err(pin.error.into()))
     }
 
     pub fn update_pin(

@@ -17,6 +17,7 @@ use zoweave_protocol::wire::broadcast::{MAX_LATER_EVENT_SPAN, MAX_WATCH_ENTRY_CO
 use zoweave_protocol::{AgentId, Digest, Instant, KeyEvent, Tip};
 use zoweave_runtime::{LinkId, Table};
 
+use super::standby_watch::StandbyWatch;
 use super::table::{self, RecencyKey};
 use super::{Initiator, Pins};
 use crate::{Context, Event, table_ids};
@@ -53,6 +54,7 @@ pub(super) struct WatchList {
     /// Agents for which a caller awaits [`Event::LookupFinished`].
     awaited_agents: HashSet<AgentId>,
     next_report_at: Option<Instant>,
+    standby: StandbyWatch,
 }
 
 struct Page {
@@ -107,6 +109,24 @@ impl Pins {
             }
             _ => tracing::debug!(%link, "ignoring an unexpected broadcast frame"),
         }
+    }
+
+    /// A standby's copy of known evidence does not confirm the node's report of it.
+    pub(crate) fn handle_standby_frame(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        frame: BroadcastFrame,
+    ) {
+        match frame {
+            BroadcastFrame::Watched { .. } => self.watch_list.standby.handle_watched(link),
+            BroadcastFrame::Evidence(evidence) if self.is_duplicitous(evidence.agent()) => {}
+            frame => self.handle_broadcast_frame(context, link, frame),
+        }
+    }
+
+    pub(crate) fn flush_standby_watch(&mut self, context: &mut Context, link: Option<LinkId>) {
+        self.watch_list.standby.flush(context, link);
     }
 
     fn apply_pushed_events(&mut self, context: &mut Context, events: &[KeyEvent]) {
@@ -186,6 +206,7 @@ impl WatchList {
 
     pub fn queue_entry(&mut self, agent: AgentId, tip: Tip) {
         self.queued_entries.insert(agent, tip);
+        self.standby.queue_entry(agent, tip);
     }
 
     pub fn handle_pin_advanced(&mut self, agent: AgentId, tip: Tip) {
@@ -219,7 +240,7 @@ impl WatchList {
             Some(Page { state: PageState::DueAt(time), .. }) => Some(time),
             _ => None,
         };
-        self.next_report_at.into_iter().chain(page_time).min()
+        self.next_report_at.into_iter().chain(page_time).chain(self.standby.next_timeout()).min()
     }
 
     fn send_queued_entries(&mut self, context: &mut Context, link: LinkId) {
@@ -311,6 +332,7 @@ impl Default for WatchList {
             unusable_events: Cache::new(UNUSABLE_EVENT_CAPACITY),
             awaited_agents: HashSet::default(),
             next_report_at: None,
+            standby: StandbyWatch::default(),
         }
     }
 }

@@ -63,7 +63,7 @@ pub async fn run_node(
 }
 
 async fn run_command(node: Handle<Command, Reply>, command: Command) -> Option<Reply> {
-    match node.request(command).await {
+    match node.request_with_guard(command, api::take_reservation()).await {
         Ok(reply) => Some(reply),
         Err(error @ (RequestError::Overloaded | RequestError::DiskFull)) => {
             Some(Reply::Error(ApiError::new(ErrorCode::Backpressure, error.to_string())))

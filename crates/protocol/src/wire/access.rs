@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::crypto::Seed;
 use crate::key_log::AgentKeys;
 use crate::wire::group::SignedPolicy;
-use crate::{Digest, HubId, RotationSecret, codec};
+use crate::{Digest, HubId, InvitationId, RotationSecret, codec};
 
 /// Covers a rule with the longest agent name.
 pub const MAX_ACCESS_ENTRY_BYTES: usize = 512;
@@ -40,7 +40,20 @@ pub enum AccessFrame {
     },
     /// Answers a client's `RevokeInvitation` once that is durable.
     InvitationRevoked,
+    /// As `Read`, from a node that may have no invitation for the hub. Answered by one `Page`.
+    ReadPage {
+        list: Digest,
+        after: Option<AccessCursor>,
+    },
+    /// The last page has no `next`.
+    Page {
+        entries: Vec<SealedEntry>,
+        next: Option<AccessCursor>,
+    },
 }
+
+/// The invitation that wrote an entry, and the entry's slot.
+pub type AccessCursor = (InvitationId, Digest);
 
 /// The hub keeps the highest `revision` of each `slot`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +70,15 @@ pub struct AccessKey(Seed);
 impl AccessKey {
     pub fn derive(secret: &RotationSecret) -> Self {
         Self(Seed(blake3::derive_key("zoweave/1/access list", secret.expose_bytes())))
+    }
+
+    /// No generation's key reveals another's. Generation 0 is the key of [`Self::derive`].
+    pub fn derive_generation(secret: &RotationSecret, generation: u64) -> Self {
+        if generation == 0 {
+            return Self::derive(secret);
+        }
+        let seed = blake3::derive_key("zoweave/1/access list generations", secret.expose_bytes());
+        Self(Seed(Self(Seed(seed)).hash_value("generation", &generation).0))
     }
 
     /// For a node that has never had its rotation secret since it keeps a list.

@@ -19,8 +19,8 @@ pub struct View {
 }
 
 impl View {
-    /// Members ignore higher numbers. The first limit is above any clock before the year 4000, and
-    /// each change of the group raises it, so removing a member that has used all numbers frees more.
+    /// Members admit the numbers up to this whatever their clocks read. The first limit is above any
+    /// clock before the year 4000, and each change of the group raises it.
     pub const fn compute_max_number(group_version: u32) -> u64 {
         (1 << 50) + ((group_version as u64) << 31)
     }

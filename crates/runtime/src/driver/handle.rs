@@ -31,7 +31,7 @@ pub enum RequestError {
 }
 
 type ReplySender<R> = oneshot::Sender<Result<R, RequestError>>;
-type QueuedCommand<C, R> = (RequestId, C, ReplySender<R>);
+type QueuedCommand<C, R> = (RequestId, C, ReplySender<R>, Option<Box<dyn Send>>);
 
 /// Sends commands of type `C` to a driver and receives replies of type `R`.
 pub struct Handle<C, R> {
@@ -54,9 +54,20 @@ impl<C, R> Clone for Handle<C, R> {
 impl<C, R> Handle<C, R> {
     /// Sends `command` and waits for its reply. Dropping the future cancels the command.
     pub async fn request(&self, command: C) -> Result<R, RequestError> {
+        self.request_with_guard(command, None).await
+    }
+
+    /// As [`Self::request`]. `guard` is dropped when the command leaves the queue, which a canceled
+    /// command does no earlier than any other.
+    pub async fn request_with_guard(
+        &self,
+        command: C,
+        guard: Option<Box<dyn Send>>,
+    ) -> Result<R, RequestError> {
         let request = RequestId(self.next_request.fetch_add(1, Ordering::Relaxed));
         let (sender, receiver) = oneshot::channel();
-        let result = self.commands.send_timeout((request, command, sender), QUEUE_TIMEOUT).await;
+        let result =
+            self.commands.send_timeout((request, command, sender, guard), QUEUE_TIMEOUT).await;
         result.map_err(|error| match error {
             SendTimeoutError::Timeout(_) => RequestError::Overloaded,
             SendTimeoutError::Closed(_) => RequestError::Interrupted,
@@ -137,7 +148,7 @@ impl<C, R> Requests<C, R> {
             }
         }
         let commands = std::iter::from_fn(|| self.commands.try_recv().ok()).take(QUEUE_CAPACITY);
-        for (request, command, sender) in self.received_commands.drain(..).chain(commands) {
+        for (request, command, sender, _guard) in self.received_commands.drain(..).chain(commands) {
             let is_overloaded = self.pending.len() >= MAX_PENDING_REQUESTS;
             if let Some(error) = refusal.or(is_overloaded.then_some(RequestError::Overloaded)) {
                 let _ = sender.send(Err(error));

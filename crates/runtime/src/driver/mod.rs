@@ -28,7 +28,9 @@ use crate::machine::{Input, Machine, Output, Runner, Step};
 use crate::network::{LinkListener, MAX_INVITATION_BUFFER_BYTES, Network};
 use crate::random::Generator;
 use crate::store::disk::{self, Writer, WriterStatus};
-use crate::store::{CommitNumber, Migration, Store, StoreError, mark_copied_store, migrate_store};
+use crate::store::{
+    CommitNumber, Migration, Reserve, Store, StoreError, mark_copied_store, migrate_store,
+};
 
 /// A process that did not run for this long may be a restored memory snapshot.
 pub const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(30);
@@ -373,7 +375,11 @@ impl<M: Machine> Driver<M> {
 
     fn update_available_bytes(&mut self) {
         let measured_bytes = self.writer.measure_available_bytes();
-        let available_bytes = if self.is_writer_blocked { 0 } else { measured_bytes };
+        let (available_bytes, reserve) = match self.is_writer_blocked {
+            true => (0, Reserve::EXHAUSTED),
+            false => (measured_bytes, self.writer.reserve()),
+        };
+        self.runner.io_mut().store.set_reserve(reserve);
         self.runner.io_mut().store.set_available_bytes(available_bytes);
         self.measurement_threshold = available_bytes - available_bytes / 16;
         let is_full = available_bytes == 0;

@@ -117,6 +117,9 @@ pub struct Transit {
     pub ticket: Option<Ticket>,
 }
 
+/// A process whose sync takes longer is not ready.
+pub const DISK_STALL_THRESHOLD: std::time::Duration = std::time::Duration::from_secs(10);
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum LinkStatus {
     Responsive {
@@ -125,6 +128,8 @@ pub enum LinkStatus {
     },
     /// An answer is overdue, in either direction. The link stays open until its timeout.
     Stalled,
+    /// As `Stalled`, during a large frame, which another link would have to carry from its start.
+    StalledInTransfer,
 }
 
 /// How one end of a link finds out that its peer has failed.
@@ -136,6 +141,13 @@ pub enum Liveness {
     /// The dialer sends one per minute, so an unused link costs almost nothing. The link is dropped
     /// when an answer is 20 s overdue.
     Passive,
+}
+
+/// Valid only within the step that obtained it.
+#[derive(Debug, Clone, Copy)]
+pub struct OutputPosition {
+    early_count: usize,
+    durable_count: usize,
 }
 
 /// Everything that a machine can observe or affect.
@@ -158,6 +170,8 @@ pub struct Io<R> {
     /// Outputs in release order, each with the commit that it waits for.
     held_outputs: VecDeque<(CommitNumber, Vec<Output<R>>)>,
     durable_commit: CommitNumber,
+    /// The first step that waited for a sync since `durable_commit` advanced.
+    sync_awaited_since: Option<Instant>,
 }
 
 impl<R> Io<R> {
@@ -166,6 +180,7 @@ impl<R> Io<R> {
             now,
             held_outputs: VecDeque::new(),
             durable_commit: store.last_commit(),
+            sync_awaited_since: None,
             clock: ExpiryClock::load(&store, now),
             store,
             rng: rng.into(),
@@ -258,6 +273,31 @@ impl<R> Io<R> {
     /// Replies at the end of this step, so `reply` can describe state that a crash will lose.
     pub fn reply_early(&mut self, request: RequestId, reply: R) {
         self.early_outputs.push(Output::Reply { request, reply });
+    }
+
+    /// Returns the current end of this step's outputs, for [`Io::measure_frames_since`].
+    pub fn get_output_position(&self) -> OutputPosition {
+        OutputPosition {
+            early_count: self.early_outputs.len(),
+            durable_count: self.durable_outputs.len(),
+        }
+    }
+
+    /// Returns the encoded size of the frames that this step has sent after `position`.
+    pub fn measure_frames_since(&self, position: OutputPosition) -> usize {
+        let outputs = (self.early_outputs[position.early_count..].iter())
+            .chain(&self.durable_outputs[position.durable_count..]);
+        let sizes = outputs.map(|output| match output {
+            Output::Send { frame, .. } => zoweave_protocol::codec::compute_encoded_size(frame),
+            _ => 0,
+        });
+        sizes.sum()
+    }
+
+    /// Returns whether outputs have waited for [`DISK_STALL_THRESHOLD`] without any completed sync.
+    pub fn is_disk_stalled(&self) -> bool {
+        self.sync_awaited_since
+            .is_some_and(|time| time + DISK_STALL_THRESHOLD <= self.now.monotonic)
     }
 
     /// Returns `N` bytes from `rng`, for identifiers and key seeds.

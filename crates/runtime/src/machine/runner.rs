@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::{Instant, Now};
 
 use super::{Input, Io, LinkId, Machine, Output};
@@ -63,6 +64,7 @@ impl<M: Machine> Runner<M> {
         rng: impl Into<Generator>,
     ) -> Step<M::Reply> {
         self.io.held_outputs.clear();
+        self.io.sync_awaited_since = None;
         self.live_links.clear();
         self.closing_links.clear();
         self.io.now = now;
@@ -85,6 +87,7 @@ impl<M: Machine> Runner<M> {
         self.io.now = now;
         self.io.clock.advance(now);
         self.io.budget.begin_step();
+        let mut canceled_requests = HashSet::default();
         for input in inputs {
             match &input {
                 Input::LinkOpened { link, .. }
@@ -101,10 +104,19 @@ impl<M: Machine> Runner<M> {
                     self.live_links.remove(link);
                     self.closing_links.remove(link);
                 }
+                Input::CommandCancelled { request } => {
+                    canceled_requests.insert(*request);
+                }
                 Input::Stop => self.is_stop_requested = true,
                 _ => {}
             }
             self.machine.handle_input(&mut self.io, input);
+        }
+        // While the disk stalls, each retry of a read would otherwise add its reply to memory.
+        if !canceled_requests.is_empty() {
+            for (_, outputs) in &mut self.io.held_outputs {
+                outputs.retain(|output| !matches!(output, Output::Reply { request, .. } if canceled_requests.contains(request)));
+            }
         }
         self.finish_step()
     }
@@ -112,6 +124,7 @@ impl<M: Machine> Runner<M> {
     /// Records that all batches up to `commit` are durable, and returns the outputs this releases.
     #[must_use]
     pub fn mark_durable(&mut self, commit: CommitNumber) -> Vec<Output<M::Reply>> {
+        self.io.sync_awaited_since.take_if(|_| commit > self.io.durable_commit);
         self.io.durable_commit = self.io.durable_commit.max(commit);
         let count = self.io.held_outputs.partition_point(|(awaited, _)| *awaited <= commit);
         self.io.held_outputs.drain(..count).flat_map(|(_, outputs)| outputs).collect()
@@ -185,6 +198,8 @@ impl<M: Machine> Runner<M> {
         } else if !durable_outputs.is_empty() {
             self.io.hold_outputs(last_commit, durable_outputs);
         }
+        let since = self.io.sync_awaited_since.unwrap_or(self.io.now.monotonic);
+        self.io.sync_awaited_since = self.is_waiting_for_sync().then_some(since);
         Step { batch, outputs }
     }
 }

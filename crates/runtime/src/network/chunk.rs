@@ -83,6 +83,10 @@ impl SendQueue {
         self.byte_count
     }
 
+    pub fn has_background_frame(&self) -> bool {
+        !self.lanes[Lane::Background].is_empty()
+    }
+
     /// Removes chunks until they reach `target_bytes` or the queue is empty.
     pub fn take_chunks(&mut self, target_bytes: usize) -> Vec<u8> {
         let mut buffer = Vec::with_capacity(target_bytes.min(2 * self.byte_count));
@@ -167,6 +171,10 @@ impl Reassembler {
 
     pub fn count_allocated_bytes(&self) -> usize {
         self.partial_frames.iter().map(Vec::capacity).sum()
+    }
+
+    pub fn has_background_frame(&self) -> bool {
+        !self.partial_frames[Lane::Background as usize].is_empty()
     }
 
     /// Returns the size of the largest incomplete frame.

@@ -209,7 +209,12 @@ impl Connection {
     /// Makes at most one write, and returns whether data remains.
     fn write_chunks(&mut self) -> io::Result<bool> {
         if !self.session.wants_write() {
-            let chunks = self.sink.shared.lock().send_queue.take_chunks(IO_BYTES);
+            let mut state = self.sink.shared.lock();
+            if state.send_queue.has_background_frame() {
+                self.monitor.record_large_write(Instant::now());
+            }
+            let chunks = state.send_queue.take_chunks(IO_BYTES);
+            drop(state);
             if chunks.is_empty() && !self.monitor.has_unsent_signals() {
                 return Ok(false);
             }
@@ -279,6 +284,7 @@ impl Connection {
     fn report_read(&mut self, is_within_record: bool) {
         let is_incomplete = is_within_record || self.reassembler.partial_frame_bytes() > 0;
         let signals = std::mem::take(&mut self.reassembler.signals);
+        self.monitor.is_reading_large_frame = self.reassembler.has_background_frame();
         self.monitor.handle_read(Instant::now(), signals, is_incomplete);
     }
 

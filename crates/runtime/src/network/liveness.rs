@@ -29,6 +29,9 @@ pub const STALL_MARGIN: Duration = ACK_DELAY.saturating_mul(3);
 #[derive(Default)]
 pub struct LivenessMonitor {
     pub liveness: Liveness,
+    pub is_reading_large_frame: bool,
+    /// When a part of a large frame was last written, until the echo of a later keepalive.
+    unconfirmed_large_write_at: Option<Instant>,
     is_dialer: bool,
     round_trip: RoundTripEstimator,
     unsent_signals: SignalSet,
@@ -73,6 +76,10 @@ impl LivenessMonitor {
         signals
     }
 
+    pub fn record_large_write(&mut self, now: Instant) {
+        self.unconfirmed_large_write_at = Some(now);
+    }
+
     /// Records that bytes arrived. `is_incomplete` means that they end within a frame.
     pub fn handle_read(&mut self, now: Instant, signals: SignalSet, is_incomplete: bool) {
         (self.silent_interval_count, self.stall_deadline) = (0, None);
@@ -84,6 +91,7 @@ impl LivenessMonitor {
         }
         if let Some(sent_at) = self.keepalive_sent_at.take_if(|_| signals.contains(Signal::Echo)) {
             self.round_trip.add_sample(now - sent_at);
+            self.unconfirmed_large_write_at.take_if(|written_at| *written_at < sent_at);
             self.has_new_status = true;
         }
         // Other bytes do not prove to a dialer that its own arrive.
@@ -136,6 +144,11 @@ impl LivenessMonitor {
     pub fn take_status(&mut self) -> Option<LinkStatus> {
         (std::mem::take(&mut self.has_new_status) && self.is_dialer).then(|| {
             match self.is_stalled {
+                true if self.is_reading_large_frame
+                    || self.unconfirmed_large_write_at.is_some() =>
+                {
+                    LinkStatus::StalledInTransfer
+                }
                 true => LinkStatus::Stalled,
                 false => LinkStatus::Responsive {
                     round_trip: self.round_trip.minimum().unwrap_or(self.round_trip.smoothed()),

@@ -126,6 +126,7 @@ impl Network {
     ) {
         let client_key = self.client_key.clone();
         self.spawn_link(link, Origin::Dialed { address, server_key, client_key, transit });
+        self.limit_node_links(link);
         self.enforce_link_limit(link);
     }
 
@@ -168,6 +169,7 @@ impl Network {
         if let Some(entry) = self.links.get_mut(&link) {
             entry.shared.lock().is_authenticated = true;
             entry.invitation = invitation;
+            self.limit_node_links(link);
         }
     }
 
@@ -275,6 +277,31 @@ impl Network {
             link,
             Link { shared, task: task.abort_handle(), is_closed: false, invitation: None },
         );
+    }
+
+    /// Keeps some links free for handshakes, since a peer hub is recognized only after its own. It
+    /// evicts the newest link of the invitation that has the most: `new_link`, if that is a tie.
+    fn limit_node_links(&mut self, new_link: LinkId) {
+        let limit = self.max_links.saturating_sub((self.max_links / 256).max(2));
+        if self.links.len() - self.unauthenticated_links.len() <= limit {
+            return;
+        }
+        let (mut open_count, mut invitations) = (0, HashMap::<_, (usize, LinkId)>::default());
+        for (&link, entry) in self.links.iter().filter(|(_, entry)| !entry.is_closed) {
+            open_count += usize::from(!self.unauthenticated_links.contains(&link));
+            if let Some(invitation) = entry.invitation {
+                let (link_count, newest) = invitations.entry(invitation).or_insert((0, link));
+                *link_count += 1;
+                *newest = std::cmp::max_by_key(*newest, link, |&link| (link == new_link, link));
+            }
+        }
+        let largest =
+            invitations.into_values().max_by_key(|&(count, link)| (count, link == new_link));
+        if let Some((_, link)) = largest.filter(|_| open_count > limit) {
+            let error = ConnectionError::TooManyLinks { limit };
+            tracing::warn!(%link, %error, "dropping a node's link");
+            self.evict_link(link, &error);
+        }
     }
 
     /// At the limit it evicts the oldest unauthenticated link, or else `new_link`.

@@ -24,6 +24,9 @@ const ITEM_OVERHEAD_BYTES: u64 = 256;
 /// The multiple of the available space that a child of the root may hold.
 const TOP_LEVEL_MULTIPLE: u64 = 4;
 
+/// The writes that finish any item are about as large as one of this size.
+pub const MAX_SMALL_ITEM_BYTES: u64 = 16 << 10;
+
 const USAGE: Table<AccountKey, Usage> = Table::new(table_ids::LEDGER_USAGE);
 
 /// What an account stands for, such as `"sender"`. The name is part of the storage format.
@@ -60,8 +63,31 @@ pub enum AdmissionError {
     QuotaExceeded { kind: AccountKind, usage: Usage, quota: Usage },
 }
 
+/// The space with which a store finishes what it has admitted.
+#[derive(Debug, Clone, Copy)]
+pub struct Reserve {
+    pub size_bytes: u64,
+    /// The free space after all pending writes. It exceeds `size_bytes` unless the disk is full.
+    pub free_bytes: u64,
+}
+
+/// Why admitted work needs a further item.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ReservePurpose {
+    /// The work may need any number of such items.
+    Progress,
+    /// The item ends the work, which frees its space.
+    Completion,
+}
+
+impl Reserve {
+    pub const UNLIMITED: Self = Self { size_bytes: 0, free_bytes: u64::MAX };
+    pub const EXHAUSTED: Self = Self { size_bytes: 0, free_bytes: 0 };
+}
+
 pub(super) struct Ledger {
     available_bytes: u64,
+    reserve: Reserve,
     /// The accounts that changed in this batch. Each is written once, at its end.
     changed_accounts: HashMap<AccountKey, Usage>,
 }
@@ -210,6 +236,27 @@ impl Store {
         self.ledger.available_bytes = available_bytes;
     }
 
+    pub fn set_reserve(&mut self, reserve: Reserve) {
+        self.ledger.reserve = reserve;
+    }
+
+    /// Returns whether so little is available that an account of any size may exceed its share.
+    pub fn is_disk_nearly_full(&self) -> bool {
+        self.ledger.available_bytes <= self.ledger.reserve.size_bytes
+    }
+
+    /// Returns whether admitted work may store an item of `byte_count`, whatever the shares. It leaves
+    /// half of the reserve to the store's own deletions, or an eighth if it is a small completion.
+    pub fn can_use_reserve(&self, purpose: ReservePurpose, byte_count: u64) -> bool {
+        let Reserve { size_bytes, free_bytes } = self.ledger.reserve;
+        let min_free_bytes = match (purpose, byte_count) {
+            (ReservePurpose::Completion, ..=MAX_SMALL_ITEM_BYTES) => size_bytes / 8,
+            _ => size_bytes / 2,
+        };
+        self.is_disk_nearly_full()
+            && min_free_bytes + COPIES_PER_WRITE * (byte_count + ITEM_OVERHEAD_BYTES) <= free_bytes
+    }
+
     pub fn available_bytes(&self) -> u64 {
         self.ledger.available_bytes
     }
@@ -238,12 +285,17 @@ impl Store {
 
 impl Ledger {
     pub fn new() -> Self {
-        Self { available_bytes: u64::MAX, changed_accounts: HashMap::default() }
+        Self {
+            available_bytes: u64::MAX,
+            reserve: Reserve::UNLIMITED,
+            changed_accounts: HashMap::default(),
+        }
     }
 
     pub fn charge_write(&mut self, write: &Write) {
         let byte_count = COPIES_PER_WRITE * write.compute_size() as u64;
         self.available_bytes = self.available_bytes.saturating_sub(byte_count);
+        self.reserve.free_bytes = self.reserve.free_bytes.saturating_sub(byte_count);
     }
 }
 

@@ -29,7 +29,9 @@ use self::deferred::ValueSource;
 pub use self::error::StoreError;
 pub use self::key::{Key, KeyPrefix};
 use self::ledger::Ledger;
-pub use self::ledger::{Account, AccountKind, AdmissionError, Usage};
+pub use self::ledger::{
+    Account, AccountKind, AdmissionError, MAX_SMALL_ITEM_BYTES, Reserve, ReservePurpose, Usage,
+};
 pub use self::memory::{MemoryDisk, Snapshot};
 pub use self::migration::{Migration, MigrationBatch, Progress, migrate_store};
 pub use self::restore_mark::RestoreMark;

@@ -20,6 +20,8 @@ pub enum ConsumerMode {
     /// Handles and acknowledges every message.
     #[default]
     Acknowledge,
+    /// Handles and rejects every message.
+    Reject,
     /// Starts handlers, which finish only after the mode changes.
     Hold,
     /// Does not poll, so that messages wait in the inbox.
@@ -34,6 +36,8 @@ pub(crate) struct Consumer {
     generation: u32,
     pub max_in_flight: usize,
     pub mode: ConsumerMode,
+    /// If present, the consumer asks for redelivery.
+    pub max_attempts: Option<u32>,
     cursor: Option<String>,
     is_polling: bool,
     remembered: HashSet<DeliveryKey>,
@@ -52,6 +56,7 @@ impl Consumer {
     pub fn restart(&mut self) {
         *self = Self {
             generation: self.generation + 1,
+            max_attempts: self.max_attempts,
             ..Self::new(self.node, self.index, self.max_in_flight, self.mode)
         };
     }
@@ -62,12 +67,15 @@ impl Consumer {
 
     pub fn add_due_calls(&mut self, now: Instant, calls: &mut Vec<(Call, Command)>) {
         if self.mode != ConsumerMode::Idle && !std::mem::replace(&mut self.is_polling, true) {
+            let defaults = PollRequest::new(self.format_id());
             let request = PollRequest {
                 cursor: self.cursor.clone(),
                 max_in_flight: self.max_in_flight,
                 wait_ms: MAX_WAIT_MS,
                 lease_ms: LEASE_MS,
-                ..PollRequest::new(self.format_id())
+                redeliver: self.max_attempts.is_some(),
+                max_attempts: self.max_attempts.unwrap_or(defaults.max_attempts),
+                ..defaults
             };
             calls.push((Call::PollInbox(self.index), InboxCommand::Poll(request).into()));
         }
@@ -75,9 +83,13 @@ impl Consumer {
             return;
         }
         let consumer = self.format_id();
+        let settlement = match self.mode {
+            ConsumerMode::Reject => Settlement::Reject,
+            _ => Settlement::Acknowledge,
+        };
         for (_, key) in self.handlers.extract_if(.., |(end, _)| *end <= now) {
             let request = SettleRequest { consumer: consumer.clone(), messages: vec![key.clone()] };
-            let command = InboxCommand::Settle { settlement: Settlement::Acknowledge, request };
+            let command = InboxCommand::Settle { settlement, request };
             calls.push((Call::Acknowledge(self.index, key), command.into()));
         }
     }
@@ -98,7 +110,7 @@ impl Consumer {
                 if self.remembered.insert(received.key()) {
                     let end = world.draw_deadline(|timing| &timing.handler_duration);
                     self.handlers.push((end, received.key()));
-                    let (node, message) = (self.node, messages.find_index(&received.key()));
+                    let (node, message) = (self.node, messages.find_received(&received));
                     world.record_observation(Observation::HandlerStarted {
                         node,
                         consumer: self.index,

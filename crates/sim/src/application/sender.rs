@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use zoweave_client::types::limits::MAX_WAIT_MS;
 use zoweave_client::types::{
     ApiError, DeliveryKey, ForAgent, MessageKey, OpenTaskRequest, Outcome, OutcomesRequest,
-    SendRequest, TaskUpdate, UpdateTaskRequest, WaitCondition,
+    ReceivedMessage, SendRequest, TaskUpdate, UpdateTaskRequest, WaitCondition,
 };
 use zoweave_node::command::{OutboxCommand, TasksCommand};
 use zoweave_node::{Command, Reply};
@@ -39,7 +39,7 @@ pub(crate) struct Message {
 #[derive(Default)]
 pub(crate) struct Messages {
     messages: Vec<Message>,
-    indexes: BTreeMap<(AgentId, MessageId), MessageIndex>,
+    indexes: BTreeMap<(AgentId, MessageId), Vec<MessageIndex>>,
 }
 
 #[derive(Default)]
@@ -73,7 +73,7 @@ impl Messages {
         let index = MessageIndex(self.messages.len());
         let key = request.idempotency_fields().0.get_or_insert(format!("message-{}", index.0));
         let id = MessageId::from_idempotency_key(key);
-        self.indexes.entry((sender.id, id)).or_insert(index);
+        self.indexes.entry((sender.id, id)).or_default().push(index);
         self.messages.push(Message { sender, id, request, result: None });
         index
     }
@@ -84,7 +84,16 @@ impl Messages {
 
     /// Returns the first message that was sent under the sender and the id of `key`.
     pub fn find_index(&self, key: &DeliveryKey) -> Option<MessageIndex> {
-        self.indexes.get(&(key.sender, key.id)).copied()
+        self.indexes.get(&(key.sender, key.id))?.first().copied()
+    }
+
+    /// As [`Self::find_index`], but the payload selects among the messages that share an id.
+    pub fn find_received(&self, received: &ReceivedMessage) -> Option<MessageIndex> {
+        let indexes = self.indexes.get(&(received.sender, received.id))?;
+        let has_payload = |index: &&MessageIndex| {
+            *self.get_message(**index).request.payload() == received.payload
+        };
+        indexes.iter().find(has_payload).or(indexes.first()).copied()
     }
 
     /// Returns the command for one attempt, and marks any later attempt as a retry.

@@ -3,7 +3,7 @@
 use zoweave_protocol::{AgentId, AlertKind};
 
 use super::model::{Attach, is_group_restore_alert};
-use super::{Check, Model, ensure};
+use super::{Check, Exemption, Model, ensure};
 use crate::history::Record;
 use crate::{Host, Observation};
 
@@ -16,14 +16,32 @@ impl Check<'_> for AlertCheck {
         let has_cause = match (alert.kind, alert.agent) {
             (AlertKind::Unverifiable, _) => uptime >= model.settings.recovery_timeout,
             _ if is_group_restore_alert(alert) => {
-                matches!(host, Host::Hub(hub) if model.has_quorum_restore(hub))
+                matches!(host, Host::Hub(hub) if model.may_report_group_restore(hub))
             }
             (AlertKind::ColdStart, _) => model.get_host(host).start_count > 1,
             (AlertKind::HubRestored, _) => model.get_host(host).restore_index > 0,
-            (kind, Some(agent)) => {
-                model.is_unprotected(agent) || has_cause(model, host, kind, agent)
+            (
+                AlertKind::NoSpareCosigner
+                | AlertKind::RoundsFailing
+                | AlertKind::Failover
+                | AlertKind::LimitReached,
+                _,
+            ) => {
+                model.apply_exemption(Exemption::UncheckedHealthAlert, matches!(host, Host::Hub(_)))
             }
-            (_, None) => true,
+            (kind, Some(agent)) => {
+                has_cause(model, host, kind, agent)
+                    || model.apply_exemption(
+                        Exemption::AlertAfterUnnoticedRestore,
+                        kind != AlertKind::Duplicity && model.is_unprotected_since(agent, 0),
+                    )
+            }
+            // The node has lost access rules or aliases.
+            (AlertKind::Restored, None) => {
+                model.get_host(host).restore_index > 0
+                    || matches!(host, Host::Node(node) if model.get_original(node) != node)
+            }
+            (_, None) => false,
         };
         ensure!(
             has_cause,
@@ -45,13 +63,19 @@ fn has_cause(model: &Model, host: Host, kind: AlertKind, agent: AgentId) -> bool
     match kind {
         AlertKind::Duplicity => model.may_be_forked(agent),
         AlertKind::Clone => model.is_cloned(agent) || model.may_be_forked(agent),
-        AlertKind::Rollback => model.max_clock_offset * 2 > model.settings.max_clock_skew,
+        AlertKind::Rollback => {
+            let error = model.clocks.compute_error(model.list_home_hubs(agent).map(Host::Hub), 0);
+            model.apply_exemption(Exemption::ClockError, error > 2 * model.settings.max_clock_skew)
+        }
         // A lost rotation that was still in transit can expose a restore after an attach, even after
         // that of a recovery.
         AlertKind::Restored => {
             model.has_diverged_since(agent, fence_index)
-                || model.has_lost_event_beyond(agent, sequence_number)
-                || model.has_unreported_restore(agent)
+                || model.apply_exemption(
+                    Exemption::LateRestoreAlert,
+                    model.has_lost_event_beyond(agent, sequence_number)
+                        || model.has_unreported_restore(agent),
+                )
         }
         AlertKind::Unconfirmed => {
             let has_lost_view = (model.list_home_hubs(agent))
@@ -62,6 +86,6 @@ fn has_cause(model: &Model, host: Host, kind: AlertKind, agent: AgentId) -> bool
             (model.log.is_lost_entry_explained(agent) || model.has_group_loss(agent))
                 && (is_restarted(host) || model.is_cloned(agent) || may_have_lost_attach)
         }
-        _ => true,
+        _ => false,
     }
 }

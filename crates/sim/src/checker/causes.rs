@@ -1,26 +1,34 @@
 //! P4: the reason of each failure names something that happened.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use zoweave_client::types::{EventData, TaskRole};
 use zoweave_protocol::settings::MAX_MESSAGE_TTL;
 use zoweave_protocol::{AgentId, FailureReason, Instant, MessageId, TaskId, TaskState};
 
-use super::message_model::Message;
-use super::{Check, Model, ensure};
+use super::message_model::{Message, get_identifier};
+use super::{Check, Exemption, Model, ensure};
 use crate::history::Record;
-use crate::{Host, MessageRequest, Observation};
+use crate::{Host, MessageIndex, MessageRequest, Observation};
 
 /// Expiries have a resolution of one millisecond.
 const EXPIRY_ROUNDING_ERROR: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub(super) struct CauseCheck {
-    /// The nodes whose consumer may have lost a claim.
-    interrupted_nodes: BTreeSet<usize>,
-    /// The agents that have recovered or were blocked.
-    interrupted_agents: BTreeSet<AgentId>,
+    /// When each agent last recovered or changed its state.
+    interruption_indexes: BTreeMap<AgentId, usize>,
+    /// The highest fence with which each agent has attached.
+    fences: BTreeMap<AgentId, u32>,
+    /// The sequence number of each peer that each node has reported since its latest restore.
+    pins: BTreeMap<(usize, AgentId), u32>,
+    /// The sender's pin of the recipient when each message was created.
+    initial_pins: BTreeMap<MessageIndex, u32>,
+    canceled_messages: BTreeSet<(AgentId, MessageId)>,
+    /// Each sender, and the recipient that has blocked it.
+    blocked_pairs: BTreeSet<(AgentId, AgentId)>,
+    rejecting_nodes: BTreeSet<usize>,
     loaded_claims: BTreeSet<(AgentId, MessageId)>,
     /// The tasks that an application has tried to end.
     closed_tasks: BTreeSet<TaskId>,
@@ -29,7 +37,13 @@ pub(super) struct CauseCheck {
 impl Check<'_> for CauseCheck {
     fn check_record(&mut self, model: &Model, record: &Record) -> Result<(), String> {
         match record.observation {
-            Observation::MessageCreated { ref request, .. } => {
+            Observation::MessageCreated { message, ref sender, ref request, .. } => {
+                if let MessageRequest::Send(request) = &**request
+                    && let Some(pin) =
+                        get_identifier(&request.to).and_then(|id| self.pins.get(&(sender.node, id)))
+                {
+                    self.initial_pins.insert(message, *pin);
+                }
                 if let MessageRequest::UpdateTask(task, update) = &**request
                     && update.state.is_some_and(TaskState::is_terminal)
                 {
@@ -46,8 +60,17 @@ impl Check<'_> for CauseCheck {
                 if let (FailureReason::OutcomeUnknown, None, Some(recipient)) =
                     (reason, message.task, message.recipient)
                 {
+                    // The documented cases in which an earlier recovery's mail fence applies.
+                    let may_be_below_fence = self.initial_pins.get(&index)
+                        < self.fences.get(&recipient)
+                        || model.may_have_recovered(message.sender.id);
+                    let start_index = if may_be_below_fence { 0 } else { message.creation_index };
                     ensure!(
-                        self.may_have_claimed(model, recipient, (message.sender.id, outcome.id)),
+                        self.may_have_claimed(model, recipient, (message.sender.id, outcome.id))
+                            || model.apply_exemption(
+                                Exemption::IncompleteEntry,
+                                model.log.has_incomplete_import_since(recipient, start_index)
+                            ),
                         "{index:?} failed as {reason}, but no process had claimed it"
                     );
                 }
@@ -60,22 +83,37 @@ impl Check<'_> for CauseCheck {
                     TaskRole::Requester => Some(task.peer),
                     TaskRole::Worker => model.find_agent(node, &task.agent),
                 };
+                let index = model
+                    .messages
+                    .find_task_request(task.id)
+                    .map_or(0, |request| request.creation_index);
                 ensure!(
-                    worker.is_none_or(|worker| self.may_have_lost_claim(model, worker)),
+                    worker.is_none_or(|worker| self.may_have_lost_claim(model, worker, index)),
                     "task {} failed as outcome_unknown, but its worker lost no claim",
                     task.id
                 );
             }
-            Observation::ConsumerStopped { node }
-            | Observation::Paused { host: Host::Node(node) } => {
-                self.interrupted_nodes.insert(node);
+            Observation::CancellationRequested { sender, id } => {
+                _ = self.canceled_messages.insert((sender, id))
+            }
+            Observation::SenderBlocked { sender, recipient } => {
+                _ = self.blocked_pairs.insert((sender, recipient))
+            }
+            Observation::ConsumerRejects { node } => _ = self.rejecting_nodes.insert(node),
+            Observation::NodeEvent { node, event: EventData::PinAdvanced { peer, tip, .. } } => {
+                _ = self.pins.insert((node, peer), tip.sequence_number)
+            }
+            Observation::Restored { host: Host::Node(restored), .. } => {
+                self.pins.retain(|(node, _), _| *node != restored)
             }
             Observation::ClaimsLoaded { ref claims } => self.loaded_claims.extend(claims),
-            Observation::Attached { agent, fence: 1.., .. } => {
-                _ = self.interrupted_agents.insert(agent)
+            Observation::Attached { agent, fence: fence @ 1.., .. } => {
+                self.interruption_indexes.insert(agent, model.index);
+                let highest = self.fences.entry(agent).or_default();
+                *highest = fence.max(*highest);
             }
             Observation::NodeEvent { event: EventData::AgentState { id, .. }, .. } => {
-                self.interrupted_agents.insert(id);
+                self.interruption_indexes.insert(id, model.index);
             }
             _ => {}
         }
@@ -95,20 +133,34 @@ impl CauseCheck {
 
         let sender = message.sender;
         let task_request = message.task.and_then(|task| model.messages.find_task_request(task));
+        let origin_index = model.messages.get_origin_index(message);
+        // A task ends with the reason of a failed message in either direction.
+        let any_direction = |condition: &dyn Fn(AgentId, AgentId) -> bool| {
+            message.recipient.is_none_or(|recipient| {
+                condition(sender.id, recipient)
+                    || (message.task.is_some() && condition(recipient, sender.id))
+            })
+        };
+        let any_receiving_node = |condition: &dyn Fn(usize) -> bool| {
+            any_direction(&|_, recipient| model.list_nodes(recipient).into_iter().any(condition))
+        };
         match reason {
             // A task's messages expire with it.
             Expired => [message].into_iter().chain(task_request).any(|message| {
-                message.created_at + message.get_ttl(&model.settings)
-                    <= now + model.max_clock_offset * 2 + EXPIRY_ROUNDING_ERROR
+                let remaining = (message.created_at + message.get_ttl(&model.settings))
+                    .duration_since(now + EXPIRY_ROUNDING_ERROR);
+                remaining.is_zero()
+                    || model.apply_exemption(
+                        Exemption::ClockError,
+                        remaining <= model.compute_clock_error(message),
+                    )
             }),
             SenderRestored => {
                 model.get_host(Host::Node(sender.node)).restore_index > message.creation_index
             }
-            // A task ends with the reason of a failed message in either direction.
-            OutcomeUnknown => {
-                message.recipient.is_none_or(|agent| self.may_have_lost_claim(model, agent))
-                    || (message.task.is_some() && self.may_have_lost_claim(model, sender.id))
-            }
+            OutcomeUnknown => any_direction(&|_, recipient| {
+                self.may_have_lost_claim(model, recipient, origin_index)
+            }),
             // A retired agent's hub can leave the federation, and its log with it.
             UnknownRecipient => (message.recipient).is_none_or(|agent| {
                 model.has_unreported_group_loss(agent)
@@ -116,13 +168,27 @@ impl CauseCheck {
             }),
             Duplicitous => message.any_agent(|agent| model.may_be_forked(agent)),
             Retired => message.any_agent(|agent| model.is_retiring(agent)),
-            Blocked | Rejected | HandlerError | TooLarge | TooManyAttempts | NoConsumer
-            | Canceled | PayloadDamaged => false,
+            Blocked => any_direction(&|sender, recipient| {
+                self.blocked_pairs.contains(&(sender, recipient))
+            }),
+            Rejected => any_receiving_node(&|node| self.rejecting_nodes.contains(&node)),
+            TooManyAttempts => any_receiving_node(&|node| {
+                let host = model.get_host(Host::Node(node));
+                host.has_redelivery && host.consumer_stop_index > origin_index
+            }),
+            Canceled => model
+                .messages
+                .list_related_messages(message)
+                .any(|related| self.canceled_messages.contains(&(related.sender.id, related.id))),
+            HandlerError | TooLarge | NoConsumer | PayloadDamaged => false,
             // Hubs refuse the expiry of a clock that is this far ahead.
-            Restored if message.task.is_none() => {
-                model.max_clock_offset + message.get_ttl(&model.settings) > MAX_MESSAGE_TTL
-                    && model.get_attach(sender.node, sender.id).fence_index > message.creation_index
-            }
+            Restored if message.task.is_none() => model.apply_exemption(
+                Exemption::ClockError,
+                model.compute_clock_error(message) + message.get_ttl(&model.settings)
+                    > MAX_MESSAGE_TTL
+                    && model.get_attach(sender.node, sender.id).fence_index
+                        > message.creation_index,
+            ),
             _ if message.task.is_none() => false,
             Conflict => model.is_cloned(sender.id) || model.may_be_forked(sender.id),
             Restored => model.may_have_recovered(sender.id),
@@ -130,14 +196,24 @@ impl CauseCheck {
             DeadlineExceeded => self.has_cause(model, message, Expired, now),
             TaskEnded => {
                 message.task.is_some_and(|task| self.closed_tasks.contains(&task))
-                    || [Expired, OutcomeUnknown, UnknownRecipient, Duplicitous, Retired]
-                        .into_iter()
-                        .any(|reason| self.has_cause(model, message, reason, now))
+                    || [
+                        Expired,
+                        OutcomeUnknown,
+                        UnknownRecipient,
+                        Duplicitous,
+                        Retired,
+                        Blocked,
+                        Rejected,
+                        TooManyAttempts,
+                        Canceled,
+                    ]
+                    .into_iter()
+                    .any(|reason| self.has_cause(model, message, reason, now))
             }
         }
     }
 
-    /// Whether `recipient` had claimed the message, or a stated limit keeps it from knowing.
+    /// Whether `recipient` had claimed the message.
     fn may_have_claimed(
         &self,
         model: &Model,
@@ -147,9 +223,14 @@ impl CauseCheck {
         self.loaded_claims.contains(&message) || model.may_have_logged_claim(recipient, message)
     }
 
-    fn may_have_lost_claim(&self, model: &Model, agent: AgentId) -> bool {
-        (self.interrupted_agents.contains(&agent) && model.may_have_recovered(agent))
+    /// Whether `agent` may have lost a claim that it made after `index`, or cannot rule that out.
+    fn may_have_lost_claim(&self, model: &Model, agent: AgentId, index: usize) -> bool {
+        (self.interruption_indexes.get(&agent) > Some(&index) && model.may_have_recovered(agent))
+            || model.has_incomplete_import(agent)
             || model.is_cloned(agent)
-            || model.list_nodes(agent).iter().any(|node| self.interrupted_nodes.contains(node))
+            || model
+                .list_nodes(agent)
+                .into_iter()
+                .any(|node| model.get_host(Host::Node(node)).consumer_stop_index > index)
     }
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use zoweave_protocol::session_log::{LoggedClaim, SessionEntry};
 use zoweave_protocol::{AgentId, Epoch, Failure, FailureReason};
 
-use super::{Check, Model, ensure};
+use super::{Check, Exemption, Model, ensure};
 use crate::history::Record;
 use crate::{HubFact, MessageIndex, MessageRequest, Observation};
 
@@ -18,7 +18,8 @@ const EXPIRED_UNPROCESSED: Failure =
 #[derive(Default)]
 pub(super) struct ClaimInvariants {
     backed_up_digests: BTreeSet<[u8; 16]>,
-    mail_fences: BTreeMap<AgentId, BTreeMap<Epoch, u32>>,
+    /// Each with the history index of its grant.
+    mail_fences: BTreeMap<AgentId, BTreeMap<Epoch, (u32, usize)>>,
     handler_runs: BTreeMap<AgentId, Vec<HandlerRun>>,
 }
 
@@ -58,18 +59,27 @@ impl Check<'_> for ClaimInvariants {
                 });
                 ensure!(
                     digest.is_none_or(|digest| self.backed_up_digests.contains(&digest))
-                        || matches!(message.request, MessageRequest::UpdateTask(..)),
+                        || model.apply_exemption(
+                            Exemption::UnloggedExpiryOfUpdate,
+                            matches!(message.request, MessageRequest::UpdateTask(..))
+                        ),
                     "{index:?} was answered as unprocessed before a backup had that answer"
                 );
             }
             Observation::Hub {
                 hub,
                 fact: HubFact::EntrySent { agent, sequence_number, ref entry },
-            } if !model.is_unprotected(agent) => {
+            } => {
                 for run in self.handler_runs.get(&agent).into_iter().flatten() {
+                    let creation_index = model.messages.get_message(run.message).creation_index;
                     // A former group can answer a login that the node has abandoned.
                     ensure!(
-                        run.is_covered_by(entry) || run.sequence_number >= sequence_number,
+                        run.is_covered_by(entry)
+                            || run.sequence_number >= sequence_number
+                            || model.apply_exemption(
+                                Exemption::UnnoticedRestoreOfMessage,
+                                model.is_unprotected_since(agent, creation_index)
+                            ),
                         "hub {hub} sent an entry of {agent} that does not cover {:?}",
                         run.message
                     );
@@ -77,15 +87,25 @@ impl Check<'_> for ClaimInvariants {
             }
             Observation::Hub {
                 fact: HubFact::EpochGranted { agent, epoch, mail_fence }, ..
-            } if !model.is_unprotected(agent) => {
+            } => {
                 let mail_fences = self.mail_fences.entry(agent).or_default();
-                // A group that has lost a view ahead of its clock continues with lower epochs.
-                if model.has_quorum_restore_since(agent, 0) && !model.max_clock_offset.is_zero() {
-                    mail_fences.retain(|other, _| *other < epoch);
-                }
-                mail_fences.insert(epoch, mail_fence);
+                mail_fences.insert(epoch, (mail_fence, model.index));
+                let is_ordered = |other: Epoch, fence: u32| {
+                    if other < epoch { fence <= mail_fence } else { fence >= mail_fence }
+                };
+                mail_fences.retain(|&other, &mut (fence, index)| {
+                    // A group that has lost a view ahead of its clock continues with lower epochs.
+                    is_ordered(other, fence)
+                        || !(model.apply_exemption(
+                            Exemption::EpochLostByAllSigners,
+                            other > epoch && model.has_quorum_restore_since(agent, index),
+                        ) || model.apply_exemption(
+                            Exemption::UnnoticedRestoreAtAttach,
+                            model.is_unprotected_since(agent, index),
+                        ))
+                });
                 ensure!(
-                    mail_fences.values().is_sorted(),
+                    mail_fences.iter().all(|(other, (fence, _))| is_ordered(*other, *fence)),
                     "the mail fence of {agent} fell: {mail_fences:?}"
                 );
             }

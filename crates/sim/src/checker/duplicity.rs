@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use zoweave_protocol::{AgentId, Alert, AlertKind, Digest};
 
-use super::{Check, Model, ensure};
+use super::{Check, Exemption, Model, ensure};
 use crate::history::Record;
 use crate::{Host, MessageIndex, Observation};
 
@@ -56,7 +56,10 @@ impl Check<'_> for DuplicityCheck {
                     self.noticed_digests.entry((agent, tip.sequence_number)).or_insert(tip.digest);
                 ensure!(
                     *first == tip.digest
-                        || (model.has_group_loss(agent) && model.may_have_stale_owner(agent)),
+                        || model.apply_exemption(
+                            Exemption::TipLostByAllSigners,
+                            model.has_group_loss(agent) && model.may_have_stale_owner(agent)
+                        ),
                     "two different events {} of {agent} have notices",
                     tip.sequence_number
                 );

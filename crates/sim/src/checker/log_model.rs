@@ -19,8 +19,8 @@ pub(super) struct LogModel {
     report_indexes: BTreeMap<AgentId, usize>,
     /// The version of each agent's last report, until an `EntryStored` covers it.
     unconfirmed_versions: BTreeMap<AgentId, StateVersion>,
-    /// The recovered agents that got no entry, or one with dropped claims.
-    incomplete_imports: BTreeSet<AgentId>,
+    /// When each recovered agent last got no entry, or one with dropped claims.
+    incomplete_imports: BTreeMap<AgentId, usize>,
     /// For each agent, whether a stated limit explains its latest verdict `Unconfirmed`.
     explained_losses: BTreeMap<AgentId, bool>,
     claim_digests: BTreeSet<[u8; 16]>,
@@ -180,7 +180,9 @@ impl LogModel {
                     self.stored_entries.insert((agent, home), proposal_index);
                 }
             }
-            LogFact::IncompleteEntrySent { agent } => _ = self.incomplete_imports.insert(agent),
+            LogFact::IncompleteEntrySent { agent } => {
+                _ = self.incomplete_imports.insert(agent, index)
+            }
             LogFact::ReportsReceived(ref reports) => {
                 for report in reports {
                     self.report_indexes.insert(report.agent, index);
@@ -237,8 +239,8 @@ impl LogModel {
         self.claim_digests.contains(&digest)
     }
 
-    pub fn has_incomplete_import(&self, agent: AgentId) -> bool {
-        self.incomplete_imports.contains(&agent)
+    pub fn has_incomplete_import_since(&self, agent: AgentId, index: usize) -> bool {
+        self.incomplete_imports.get(&agent) > Some(&index)
     }
 
     /// Returns the primary and the backup of each view that was proposed at or after `since`.

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use zoweave_client::types::Address;
-use zoweave_protocol::{AgentId, Instant, Settings, TaskId};
+use zoweave_client::types::{Address, Outcome};
+use zoweave_protocol::{AgentId, Instant, MessageId, Settings, TaskId};
 
 use crate::history::Record;
 use crate::{Agent, MessageIndex, MessageRequest, Observation};
@@ -17,6 +17,7 @@ pub(super) struct MessageModel<'a> {
 
 pub(super) struct Message<'a> {
     pub sender: &'a Agent,
+    pub id: MessageId,
     /// Absent for a contact's name, and for a task that no simulated application opened.
     pub recipient: Option<AgentId>,
     pub request: &'a MessageRequest,
@@ -24,6 +25,7 @@ pub(super) struct Message<'a> {
     pub creation_index: usize,
     pub created_at: Instant,
     pub submitted_at: Instant,
+    outcome: Option<&'a Outcome>,
 }
 
 impl<'a> MessageModel<'a> {
@@ -47,14 +49,19 @@ impl<'a> MessageModel<'a> {
                 };
                 let message = Message {
                     sender,
+                    id,
                     recipient,
                     request,
                     task,
                     creation_index,
                     created_at: time,
                     submitted_at: time,
+                    outcome: None,
                 };
                 self.messages.insert(index, message);
+            }
+            Observation::MessageFinished { message, ref outcome } => {
+                self.messages.entry(message).and_modify(|message| message.outcome = Some(outcome));
             }
             Observation::MessageSubmitted { message, .. } => {
                 self.messages.entry(message).and_modify(|message| message.submitted_at = time);
@@ -69,6 +76,28 @@ impl<'a> MessageModel<'a> {
 
     pub fn find_task_request(&self, task: TaskId) -> Option<&Message<'a>> {
         self.messages.get(self.task_requests.get(&task)?)
+    }
+
+    /// Returns when the message's task was created, or else the message.
+    pub fn get_origin_index(&self, message: &Message) -> usize {
+        let request = message.task.and_then(|task| self.find_task_request(task));
+        request.map_or(message.creation_index, |request| request.creation_index)
+    }
+
+    /// Returns `message` and the other messages of its task.
+    pub fn list_related_messages(&self, message: &Message) -> impl Iterator<Item = &Message<'a>> {
+        let (index, task) = (message.creation_index, message.task);
+        self.messages.values().filter(move |other| {
+            other.creation_index == index || (task.is_some() && other.task == task)
+        })
+    }
+
+    /// Whether an earlier message with the same sender and id ended with `outcome`.
+    pub fn has_earlier_outcome(&self, index: MessageIndex, outcome: &Outcome) -> bool {
+        let sender = self.get_message(index).sender.id;
+        self.messages
+            .range(..index)
+            .any(|(_, earlier)| earlier.sender.id == sender && earlier.outcome == Some(outcome))
     }
 
     fn find_task_peer(&self, task: TaskId, agent: AgentId) -> Option<AgentId> {
@@ -93,7 +122,7 @@ impl Message<'_> {
     }
 }
 
-fn get_identifier(address: &Address) -> Option<AgentId> {
+pub(super) fn get_identifier(address: &Address) -> Option<AgentId> {
     let Address::Identifier { id, .. } = *address else { return None };
     Some(id)
 }

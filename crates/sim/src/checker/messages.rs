@@ -2,18 +2,15 @@
 //! the bound.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use zoweave_client::types::ReceivedMessage;
 use zoweave_protocol::{AgentId, Failure, Instant};
 
 use super::message_model::Message;
-use super::{Check, Model, ensure};
+use super::model::OUTCOME_BOUND;
+use super::{Check, Exemption, Model, ensure};
 use crate::history::Record;
 use crate::{Host, MessageIndex, MessageRequest, Observation};
-
-/// A message is final this long after its expiry, or after its node is next running.
-const OUTCOME_BOUND: Duration = Duration::from_secs(2);
 
 /// A node, and an agent on it.
 type AgentCopy = (usize, AgentId);
@@ -70,10 +67,23 @@ impl MessageCheck {
             message.recipient.is_none_or(|expected| expected == recipient),
             "{index:?} reached the wrong agent {recipient}"
         );
-        // Only a recipient that has lost its own record depends on the fence.
-        let is_unfenced = is_unprotected(model, message)
-            && model.has_diverged_since(recipient, message.creation_index);
-        ensure!(self.handled.insert(index) || is_unfenced, "{index:?} was processed twice");
+        // A sender that does not know of its restore repeats a message above the recipient's mail fence.
+        let is_unfenced = || {
+            is_unprotected(model, message)
+                || model.apply_exemption(
+                    Exemption::UnnoticedRestoreOfMessage,
+                    model.is_unprotected_since(message.sender.id, message.creation_index)
+                        && model.log.has_incomplete_import_since(recipient, message.creation_index),
+                )
+        };
+        let host = model.get_host(Host::Node(node));
+        let is_redelivery = received.redelivered
+            && host.has_redelivery
+            && host.consumer_stop_index > message.creation_index;
+        ensure!(
+            self.handled.insert(index) || is_redelivery || is_unfenced(),
+            "{index:?} was processed twice"
+        );
         ensure!(
             !self.reported_unprocessed.contains(&index) || is_unprotected(model, message),
             "{index:?} was processed after it failed for good"
@@ -82,12 +92,16 @@ impl MessageCheck {
         let last = self.last_handled.entry((sender_copy, recipient_copy, consumer)).or_default();
         // A sender names no predecessor that it has lost, or that its own clock shows as expired.
         let may_have_expired =
-            received.expires_at <= received.accepted_at + model.max_clock_offset * 2;
+            received.expires_at <= received.accepted_at + model.compute_clock_error(message);
         ensure!(
             *last <= Some(index)
-                || may_have_expired
-                || is_unfenced
-                || model.has_branched_since(message.sender.node, message.creation_index),
+                || is_redelivery
+                || model.apply_exemption(Exemption::ClockError, may_have_expired)
+                || is_unfenced()
+                || model.apply_exemption(
+                    Exemption::OrderAcrossOutboxes,
+                    model.has_branched_since(message.sender.node, message.creation_index)
+                ),
             "{index:?} was processed after {last:?}"
         );
         let is_update = matches!(message.request, MessageRequest::UpdateTask(..));
@@ -106,12 +120,25 @@ impl MessageCheck {
     ) -> Result<(), String> {
         let (message, is_handled) =
             (model.messages.get_message(index), self.handled.contains(&index));
-        let (ttl, submitted_at) = (message.get_ttl(&model.settings), message.submitted_at);
+        // An update expires at its task's deadline.
+        let request = message.task.and_then(|task| model.messages.find_task_request(task));
+        let (ttl, submitted_at) =
+            (request.unwrap_or(message).get_ttl(&model.settings), message.submitted_at);
         let disturbed_at = model.get_host(Host::Node(message.sender.node)).disturbed_at;
-        let wall_expiry = (submitted_at + ttl + model.max_clock_offset * 2).max(disturbed_at);
+        let clock_error =
+            model.clocks.compute_error([Host::Node(message.sender.node)], message.creation_index);
+        let wall_expiry = (submitted_at + ttl + clock_error).max(disturbed_at);
         let run_time_expiry = submitted_at.max(disturbed_at) + ttl;
         let delay = now.duration_since(wall_expiry.min(run_time_expiry));
-        ensure!(delay <= OUTCOME_BOUND, "{index:?} became final {delay:?} after its expiry");
+        ensure!(
+            now <= (submitted_at + ttl).max(disturbed_at) + OUTCOME_BOUND
+                || model.apply_exemption(Exemption::ClockError, delay <= OUTCOME_BOUND)
+                || model.apply_exemption(
+                    Exemption::UnconfirmedDowntime,
+                    model.has_unconfirmed_downtime(message.sender.node, now)
+                ),
+            "{index:?} became final {delay:?} after its expiry"
+        );
 
         match failure {
             None => {
@@ -130,9 +157,11 @@ impl MessageCheck {
     }
 }
 
-/// Whether a restore or a clone during the message's life may have gone undetected.
+/// Whether a restore or a clone of the recipient during the message's life may have gone undetected.
 fn is_unprotected(model: &Model, message: &Message) -> bool {
-    message.any_agent(|agent| {
-        model.is_unprotected(agent) && model.has_diverged_since(agent, message.creation_index)
-    })
+    let is_applicable = message.recipient.is_some_and(|agent| {
+        model.is_unprotected_since(agent, message.creation_index)
+            && model.has_diverged_since(agent, message.creation_index)
+    });
+    model.apply_exemption(Exemption::UnnoticedRestoreOfMessage, is_applicable)
 }

@@ -1,13 +1,15 @@
 //! Checks promises P1 to P5, and the absence of false alerts, at every record of a history.
 //!
 //! The checks use what peers and applications saw, and what the faults did. Where the documented
-//! limits allow a violation, [`Model`] says so. A hub's own report that it has caught up only ends
-//! such an exemption.
+//! limits allow a violation, [`Model`] says so and counts an [`Exemption`].
+//! A hub's own report that it has caught up only ends such an exemption.
 
 mod alerts;
 mod causes;
 mod claim_invariants;
+mod clocks;
 mod duplicity;
+mod exemptions;
 mod log_model;
 mod message_model;
 mod messages;
@@ -22,6 +24,7 @@ use std::fmt;
 
 use zoweave_protocol::{Federation, Instant, Settings};
 
+pub use self::exemptions::{Exemption, ExemptionCounts};
 pub(crate) use self::model::Model;
 use crate::Simulation;
 use crate::history::Record;
@@ -76,7 +79,13 @@ pub fn check_history(
     federation: &Federation,
     settings: Settings,
 ) -> Result<(), Violation> {
-    let mut model = Model::new(federation, settings);
+    check_records(&mut Model::new(federation, settings), records)
+}
+
+pub(crate) fn check_records<'a>(
+    model: &mut Model<'a>,
+    records: &'a [Record],
+) -> Result<(), Violation> {
     let mut checks: [(Property, &mut dyn Check); _] = [
         (Property::P1, &mut notices::NoticeCheck::default()),
         (Property::P2, &mut senders::SenderCheck::default()),
@@ -91,12 +100,14 @@ pub fn check_history(
     ];
     for record in records {
         for (property, check) in &mut checks {
-            let result = check.check_record(&model, record);
-            result.map_err(|detail| Violation {
-                property: *property,
-                time: record.time,
-                detail,
-            })?;
+            if let Err(detail) = check.check_record(model, record)
+                && !model.apply_exemption(
+                    Exemption::OutcomeOfEarlierSend,
+                    model.is_revived_outcome(record),
+                )
+            {
+                return Err(Violation { property: *property, time: record.time, detail });
+            }
         }
         model.apply_record(record);
     }

@@ -2,18 +2,27 @@
 //!
 //! Moments are indexes into the history. Index 0 also stands for "never".
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use zoweave_protocol::session_log::LoggedClaim;
 use zoweave_protocol::{
     AgentId, Alert, AlertKind, Federation, HubId, Instant, MessageId, Name, Notice, Settings,
+    TaskId,
 };
 
+use super::clocks::ClockModel;
 use super::log_model::LogModel;
-use super::message_model::MessageModel;
+use super::message_model::{Message, MessageModel};
+use super::{Exemption, ExemptionCounts};
 use crate::history::Record;
 use crate::{Host, LogFact, Observation, OperatorAction};
+
+/// A message or a task is final this long after its expiry, or after its node is next running.
+pub(super) const OUTCOME_BOUND: Duration = Duration::from_secs(2);
+/// How long a node waits for a hub to confirm a downtime of over `max_clock_skew`.
+const DOWNTIME_CONFIRMATION_TIMEOUT: Duration = Duration::from_mins(1);
 
 pub(crate) struct Model<'a> {
     /// The published versions. The first one lists all hubs, in the order of their indexes.
@@ -23,8 +32,8 @@ pub(crate) struct Model<'a> {
     pub settings: Settings,
     /// The index of the record that is being checked.
     pub index: usize,
-    /// The largest offset that any clock has had.
-    pub max_clock_offset: Duration,
+    pub exemption_counts: RefCell<ExemptionCounts>,
+    pub(super) clocks: ClockModel,
     pub(super) messages: MessageModel<'a>,
     pub(super) log: LogModel,
     hosts: BTreeMap<Host, HostModel>,
@@ -46,6 +55,13 @@ pub(crate) struct HostModel {
     pub started_at: Instant,
     /// The latest start, end of a pause or clock step.
     pub disturbed_at: Instant,
+    /// The latest stop or pause.
+    stopped_at: Instant,
+    /// The end of the latest downtime of over `max_clock_skew`.
+    long_downtime_end: Option<Instant>,
+    /// When a consumer last died or stopped polling.
+    pub consumer_stop_index: usize,
+    pub has_redelivery: bool,
 }
 
 #[derive(Default)]
@@ -59,6 +75,12 @@ struct GroupModel {
     double_restore_index: usize,
     /// When `t` cosigners were, which can be all signers of an acting primary's round.
     quorum_restore_index: usize,
+    /// The members that have not caught up since their restore, or since they detected it. A hub that
+    /// detects a restore only at a later start cannot know that it has caught up in between.
+    suspected_members: BTreeSet<HubId>,
+    /// Whether `t` cosigners, or the home hub and `r`, were ever among those. That explains an alert,
+    /// and excuses no loss.
+    has_suspected_quorum: bool,
     /// When the home hub last reported a group restore.
     restore_report_index: usize,
 }
@@ -90,7 +112,10 @@ struct AgentModel {
     /// Whether a second process has had the rotation secret.
     has_shared_secret: bool,
     is_retiring: bool,
-    is_unprotected: bool,
+    /// The latest restore or clone that no process may be able to detect.
+    unnoticed_restore_index: usize,
+    /// Whether the agent had rotated by then.
+    may_have_lost_key_event: bool,
 }
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -105,13 +130,14 @@ pub(crate) struct Attach {
 impl<'a> Model<'a> {
     pub fn new(federation: &'a Federation, settings: Settings) -> Self {
         let (hosts, groups, agents, originals, names, attaches) = Default::default();
-        let (index, max_clock_offset) = Default::default();
+
         Self {
             federations: vec![federation],
             federations_at_restore: BTreeMap::new(),
             settings,
-            index,
-            max_clock_offset,
+            index: 0,
+            exemption_counts: RefCell::default(),
+            clocks: ClockModel::default(),
             messages: MessageModel::default(),
             log: LogModel::default(),
             hosts,
@@ -133,7 +159,27 @@ impl<'a> Model<'a> {
         {
             agent.sent_sequence_number = agent.sent_sequence_number.max(sequence_number);
         }
+        if let Observation::Started { host } | Observation::Resumed { host } = *observation {
+            let host = self.hosts.entry(host).or_default();
+            // A restart repeats the wait for a downtime that is still unconfirmed.
+            let is_unconfirmed = host
+                .long_downtime_end
+                .is_some_and(|end| host.stopped_at <= end + DOWNTIME_CONFIRMATION_TIMEOUT);
+            if is_unconfirmed || time.duration_since(host.stopped_at) > self.settings.max_clock_skew
+            {
+                host.long_downtime_end = Some(time);
+            }
+        }
         match *observation {
+            Observation::Stopped { host, .. } | Observation::Paused { host } => {
+                self.hosts.entry(host).or_default().stopped_at = time
+            }
+            Observation::RedeliveryEnabled { node } => {
+                self.hosts.entry(Host::Node(node)).or_default().has_redelivery = true
+            }
+            Observation::ConsumerStopped { node } => {
+                self.hosts.entry(Host::Node(node)).or_default().consumer_stop_index = index
+            }
             Observation::Started { host } => {
                 let host = self.hosts.entry(host).or_default();
                 (host.start_index, host.started_at, host.disturbed_at) = (index, time, time);
@@ -144,8 +190,7 @@ impl<'a> Model<'a> {
             }
             Observation::ClockSet { host, offset_ms } => {
                 self.hosts.entry(host).or_default().disturbed_at = time;
-                let offset = Duration::from_millis(offset_ms.unsigned_abs());
-                self.max_clock_offset = self.max_clock_offset.max(offset);
+                self.clocks.apply_step(host, index, offset_ms);
             }
             Observation::Restored { host, ref backup } => {
                 self.hosts.entry(host).or_default().restore_index = index;
@@ -155,6 +200,12 @@ impl<'a> Model<'a> {
                 for agent in self.agents.values_mut().filter(|agent| Host::Node(agent.node) == host)
                 {
                     agent.lost_sequence_number = agent.sent_sequence_number;
+                    // The backup can hold the keys and fences of the branch that was lost.
+                    if backup.history_length <= agent.unnoticed_restore_index
+                        && agent.unnoticed_restore_index > 0
+                    {
+                        agent.unnoticed_restore_index = index;
+                    }
                 }
                 self.mark_unprotected_agents();
             }
@@ -166,7 +217,9 @@ impl<'a> Model<'a> {
             }
             Observation::CaughtUp { hub, home } => {
                 let hub = self.get_hub_id(hub);
-                self.groups.entry(home).or_default().restored_members.remove(&hub);
+                let group = self.groups.entry(home).or_default();
+                group.restored_members.remove(&hub);
+                group.suspected_members.remove(&hub);
             }
             Observation::Cloned { original, clone, ref backup, has_secret } => {
                 let source = self.hosts.entry(Host::Node(original)).or_default();
@@ -197,7 +250,10 @@ impl<'a> Model<'a> {
             Observation::Alert {
                 host: Host::Hub(hub),
                 alert: Alert { kind: AlertKind::HubRestored, .. },
-            } => self.log.apply_restore_alert(self.get_hub_id(hub), index),
+            } => {
+                self.log.apply_restore_alert(self.get_hub_id(hub), index);
+                self.suspect_member(self.get_hub_id(hub));
+            }
             Observation::Alert { host: Host::Hub(hub), ref alert }
                 if is_group_restore_alert(alert) =>
             {
@@ -246,6 +302,67 @@ impl<'a> Model<'a> {
             }
             _ => {}
         }
+    }
+
+    /// Returns `is_applicable`, and counts it. Call it only for a check that fails otherwise.
+    pub fn apply_exemption(&self, exemption: Exemption, is_applicable: bool) -> bool {
+        if is_applicable {
+            *self.exemption_counts.borrow_mut().entry(exemption).or_default() += 1;
+        }
+        is_applicable
+    }
+
+    /// Whether `record` is an outcome that a restore has brought back for a reused key.
+    pub(super) fn is_revived_outcome(&self, record: &Record) -> bool {
+        let Observation::MessageFinished { message: index, ref outcome } = record.observation
+        else {
+            return false;
+        };
+        let message = self.messages.get_message(index);
+        self.get_host(Host::Node(message.sender.node)).restore_index > message.creation_index
+            && self.messages.has_earlier_outcome(index, outcome)
+    }
+
+    /// Returns the clock error at the nodes of both sides, since the message or its task was created.
+    pub(super) fn compute_clock_error(&self, message: &Message) -> Duration {
+        let agents = self.agents.keys().filter(|id| message.any_agent(|agent| agent == **id));
+        let hosts = agents.flat_map(|agent| self.list_nodes(*agent)).map(Host::Node);
+        self.clocks.compute_error(hosts, self.messages.get_origin_index(message))
+    }
+
+    /// Whether `node` may, until just before `now`, have waited for a hub to confirm its downtime.
+    pub(super) fn has_unconfirmed_downtime(&self, node: usize, now: Instant) -> bool {
+        let end = self.get_host(Host::Node(node)).long_downtime_end;
+        end.is_some_and(|end| now <= end + DOWNTIME_CONFIRMATION_TIMEOUT + OUTCOME_BOUND)
+    }
+
+    /// Whether `task` may be open at `node` at `now`, by the timeout that its requester asked for.
+    pub fn may_task_be_open(&self, task: TaskId, node: usize, now: Instant) -> bool {
+        let Some(request) = self.messages.find_task_request(task) else { return true };
+        self.is_within_deadline(
+            request,
+            request.submitted_at + request.get_ttl(&self.settings),
+            node,
+            now,
+        )
+    }
+
+    pub(super) fn is_within_deadline(
+        &self,
+        request: &Message,
+        deadline: Instant,
+        node: usize,
+        now: Instant,
+    ) -> bool {
+        now <= deadline.max(self.get_host(Host::Node(node)).disturbed_at) + OUTCOME_BOUND
+            || self.apply_exemption(
+                Exemption::ClockError,
+                now <= deadline + self.compute_clock_error(request) + OUTCOME_BOUND,
+            )
+            || self.apply_exemption(
+                Exemption::UnconfirmedDowntime,
+                self.has_unconfirmed_downtime(node, now),
+            )
     }
 
     pub fn get_hub_id(&self, hub: usize) -> HubId {
@@ -335,11 +452,13 @@ impl<'a> Model<'a> {
     }
 
     pub fn may_be_forked(&self, agent: AgentId) -> bool {
-        self.agents.get(&agent).is_some_and(|agent| agent.has_shared_secret || agent.is_unprotected)
+        self.agents
+            .get(&agent)
+            .is_some_and(|agent| agent.has_shared_secret || agent.may_have_lost_key_event)
     }
 
     pub fn has_incomplete_import(&self, agent: AgentId) -> bool {
-        self.log.has_incomplete_import(agent)
+        self.log.has_incomplete_import_since(agent, 0)
     }
 
     pub fn is_retiring(&self, agent: AgentId) -> bool {
@@ -367,8 +486,8 @@ impl<'a> Model<'a> {
         })
     }
 
-    pub fn has_quorum_restore(&self, home: usize) -> bool {
-        self.groups.get(&self.get_hub_id(home)).is_some_and(|group| group.quorum_restore_index > 0)
+    pub fn may_report_group_restore(&self, home: usize) -> bool {
+        self.groups.get(&self.get_hub_id(home)).is_some_and(|group| group.has_suspected_quorum)
     }
 
     pub fn has_quorum_restore_since(&self, agent: AgentId, index: usize) -> bool {
@@ -382,12 +501,10 @@ impl<'a> Model<'a> {
         group.is_some_and(|group| group.double_restore_index > index)
     }
 
-    /// Whether a hub received the claim, or `recipient` has imported an entry with dropped claims.
+    /// Whether a hub received the claim.
     pub fn may_have_logged_claim(&self, recipient: AgentId, key: (AgentId, MessageId)) -> bool {
-        self.log.has_incomplete_import(recipient)
-            || self
-                .compute_claim_digest(recipient, key)
-                .is_none_or(|digest| self.log.was_claim_reported(digest))
+        self.compute_claim_digest(recipient, key)
+            .is_none_or(|digest| self.log.was_claim_reported(digest))
     }
 
     pub fn compute_claim_digest(
@@ -408,10 +525,23 @@ impl<'a> Model<'a> {
     }
 
     /// Whether the agent's group and a copy of its node have both lost state with no attach in
-    /// between, so that no process may remember what the agent did. The promises exclude this case.
-    /// It is permanent, since backups and peers keep keys and fences of the lost branch.
-    pub fn is_unprotected(&self, agent: AgentId) -> bool {
-        self.agents.get(&agent).is_some_and(|agent| agent.is_unprotected)
+    /// between, so that no process may remember what the agent did. That is bug 4.9.
+    /// It concerns the facts from before that restore, here `index`, and all facts of a cloned agent.
+    pub fn is_unprotected_since(&self, agent: AgentId, index: usize) -> bool {
+        let restore_index =
+            self.agents.get(&agent).map_or(0, |agent| agent.unnoticed_restore_index);
+        restore_index > index || (restore_index > 0 && self.is_cloned(agent))
+    }
+
+    pub fn is_task_unprotected(&self, task: TaskId, agents: [AgentId; 2]) -> bool {
+        self.messages.find_task_request(task).is_some_and(|request| {
+            agents.iter().any(|agent| self.is_unprotected_since(*agent, request.creation_index))
+        })
+    }
+
+    /// Whether the agent had rotated before a restore that may have gone unnoticed.
+    pub fn may_have_lost_key_event(&self, agent: AgentId) -> bool {
+        self.agents.get(&agent).is_some_and(|agent| agent.may_have_lost_key_event)
     }
 
     fn mark_unprotected_agents(&mut self) {
@@ -425,7 +555,9 @@ impl<'a> Model<'a> {
                 && self.has_diverged_since(**id, agent.attach_index)
         });
         for id in agents.map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.agents.entry(id).or_default().is_unprotected = true;
+            let agent = self.agents.entry(id).or_default();
+            agent.unnoticed_restore_index = self.index;
+            agent.may_have_lost_key_event = agent.sent_sequence_number > 0;
         }
     }
 
@@ -441,12 +573,27 @@ impl<'a> Model<'a> {
         }
     }
 
-    fn get_original(&self, node: usize) -> usize {
+    pub fn get_original(&self, node: usize) -> usize {
         self.originals.get(&node).copied().unwrap_or(node)
+    }
+
+    fn suspect_member(&mut self, hub: HubId) {
+        let groups = self.federations.iter().flat_map(|federation| federation.groups());
+        for group in groups.filter(|group| group.contains(hub)) {
+            let model = self.groups.entry(group.home).or_default();
+            model.suspected_members.insert(hub);
+            let cosigners =
+                group.cosigners.iter().filter(|hub| model.suspected_members.contains(hub));
+            let has_home = model.suspected_members.contains(&group.home);
+            let count = cosigners.count();
+            model.has_suspected_quorum |=
+                count >= group.threshold() || (has_home && count >= group.read_quorum());
+        }
     }
 
     fn apply_hub_restore(&mut self, hub: HubId, index: usize, backup_index: usize) {
         self.log.apply_restore(hub, index, backup_index);
+        self.suspect_member(hub);
         self.federations_at_restore.insert(hub, self.federations[self.federations.len() - 1]);
         // A restored hub can act under any earlier version.
         let groups = self.federations.iter().flat_map(|federation| federation.groups());

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use zoweave_protocol::{AgentId, Notice};
 
-use super::{Check, Model, ensure};
+use super::{Check, Exemption, Model, ensure};
 use crate::history::Record;
 use crate::{Host, Observation};
 
@@ -41,17 +41,22 @@ impl Check<'_> for NoticeCheck {
                 if notice.home() != model.get_hub_id(hub) =>
             {
                 let (agent, sequence_number) = (notice.agent, notice.tip.sequence_number);
+                let is_lost = model.has_unreported_group_loss(agent)
+                    || (model.has_group_loss(agent) && model.may_have_stale_owner(agent));
                 ensure!(
                     sequence_number >= signed_before_query
-                        || model.has_unreported_group_loss(agent)
-                        || (model.has_group_loss(agent) && model.may_have_stale_owner(agent)),
+                        || model.apply_exemption(Exemption::TipLostByAllSigners, is_lost),
                     "acting primary {hub} served a notice for tip {sequence_number} of {agent} after one for tip {signed_before_query}"
                 );
             }
             Observation::CosignaturesCollected { hub, sequence_number, start_index } => {
                 for (later, &(start, end)) in self.collected_rounds.range(sequence_number + 1..) {
+                    let (exemption, has_restores) = (
+                        Exemption::DishonestHomeWithRestoredCosigners,
+                        model.has_double_restore_since(hub, start),
+                    );
                     ensure!(
-                        start_index <= end || model.has_double_restore_since(hub, start),
+                        start_index <= end || model.apply_exemption(exemption, has_restores),
                         "dishonest hub {hub} got a notice for tip {sequence_number} after one for {later}"
                     );
                 }
@@ -101,7 +106,8 @@ impl NoticeCheck {
             && (!model.is_group_loss_reported(hub) || model.may_have_stale_owner(agent))
             && (signed.lowest_login <= sequence_number || signed.is_unknown_to_current_group);
         ensure!(
-            sequence_number >= signed.sequence_number || is_excused,
+            sequence_number >= signed.sequence_number
+                || model.apply_exemption(Exemption::TipLostByAllSigners, is_excused),
             "hub {hub} signed a notice for tip {sequence_number} of {agent} after one for tip {}",
             signed.sequence_number
         );

@@ -7,22 +7,22 @@ use zoweave_client::types::ReceivedMessage;
 use zoweave_node::read_stored_keys;
 use zoweave_protocol::{AgentId, TaskId, TaskState};
 
-use super::{Check, Model, ensure};
+use super::{Check, Exemption, Model, ensure};
 use crate::history::Record;
 use crate::{Backup, Host, MessageIndex, Observation};
 
 #[derive(Default)]
 pub(super) struct RestoreCheck {
-    /// Each agent's highest sequence number that a notice has named.
-    published_tips: BTreeMap<AgentId, u32>,
+    /// Each agent's highest sequence number that a notice has named, and when one first did.
+    published_tips: BTreeMap<AgentId, (u32, usize)>,
     /// The published sequence numbers that each node's latest backup lacked.
-    lost_tips: BTreeMap<usize, BTreeMap<AgentId, u32>>,
+    lost_tips: BTreeMap<usize, BTreeMap<AgentId, (u32, usize)>>,
     /// For each restore or clone, the branch on which the backup was taken, and when.
     parents: BTreeMap<Branch, (Branch, usize)>,
     /// By recipient, and also by sender.
     handler_runs: BTreeMap<AgentId, Vec<HandlerRun>>,
-    /// The fence of each agent's latest attach.
-    fences: BTreeMap<AgentId, u32>,
+    /// The fence and the history index of each agent's latest attach.
+    fences: BTreeMap<AgentId, (u32, usize)>,
     /// When each message was created, and its sender's fence at the last attach before that.
     creations: BTreeMap<MessageIndex, (usize, u32)>,
     /// Each side's sequence number when the worker received the request.
@@ -50,7 +50,9 @@ impl<'a> Check<'a> for RestoreCheck {
         match record.observation {
             Observation::NoticeSent { ref notice, .. } => {
                 let published = self.published_tips.entry(notice.agent).or_default();
-                *published = notice.tip.sequence_number.max(*published);
+                if notice.tip.sequence_number > published.0 {
+                    *published = (notice.tip.sequence_number, model.index);
+                }
             }
             Observation::Restored { host: Host::Node(node), ref backup } => {
                 self.start_branch(Branch { node, start_index: model.index }, node, backup);
@@ -66,8 +68,8 @@ impl<'a> Check<'a> for RestoreCheck {
                 let fence = model.get_attach(sender.node, sender.id).fence;
                 self.creations.insert(message, (model.index, fence));
             }
-            Observation::Attached { node, agent, fence, .. } if !model.is_unprotected(agent) => {
-                self.check_attach(node, agent, fence)?;
+            Observation::Attached { node, agent, fence, .. } => {
+                self.check_attach(model, node, agent, fence)?;
             }
             Observation::HandlerStarted { node, message: Some(message), ref received, .. } => {
                 let Some(agent) = model.find_agent(node, &received.agent) else { return Ok(()) };
@@ -104,27 +106,43 @@ impl RestoreCheck {
         for state in
             read_stored_keys(&backup.snapshot.open_store()).iter().map(|keys| &keys.key_state)
         {
-            lost_tips
-                .retain(|agent, tip| *agent != state.agent || *tip > state.tip.sequence_number);
+            lost_tips.retain(|agent, (tip, _)| {
+                *agent != state.agent || *tip > state.tip.sequence_number
+            });
         }
         self.lost_tips.insert(branch.node, lost_tips);
     }
 
-    fn check_attach(&mut self, node: usize, agent: AgentId, fence: u32) -> Result<(), String> {
-        let previous_fence = self.fences.insert(agent, fence).unwrap_or(0);
+    fn check_attach(
+        &mut self,
+        model: &Model,
+        node: usize,
+        agent: AgentId,
+        fence: u32,
+    ) -> Result<(), String> {
+        let is_exempt = |index| {
+            model.apply_exemption(
+                Exemption::UnnoticedRestoreAtAttach,
+                model.is_unprotected_since(agent, index),
+            )
+        };
+        let (previous_fence, previous_index) =
+            self.fences.insert(agent, (fence, model.index)).unwrap_or_default();
         ensure!(
-            fence >= previous_fence,
+            fence >= previous_fence || is_exempt(previous_index),
             "node {node} lost the recovery of {agent} to {previous_fence}, and attached with fence {fence}"
         );
-        if let Some(tip) = self.lost_tips.get(&node).and_then(|tips| tips.get(&agent)) {
+        if let Some((tip, index)) = self.lost_tips.get(&node).and_then(|tips| tips.get(&agent)) {
             ensure!(
-                fence > *tip,
+                fence > *tip || is_exempt(*index),
                 "node {node} lost the published tip {tip} of {agent}, and attached with fence {fence}"
             );
         }
         for run in self.handler_runs.get(&agent).into_iter().flatten() {
             ensure!(
-                fence > run.sequence_number || self.may_remember(node, run),
+                fence > run.sequence_number
+                    || self.may_remember(node, run)
+                    || is_exempt(run.creation_index),
                 "node {node} lost its claim or transmission of {:?} for {agent}, and attached with fence {fence}",
                 run.message
             );
@@ -154,8 +172,11 @@ impl RestoreCheck {
             if task.state == Some(TaskState::Submitted) {
                 self.task_numbers.entry((task.id, agent)).or_insert(sequence_number);
             } else if let Some(number) = self.task_numbers.get(&(task.id, agent)) {
+                let index = model.messages.get_origin_index(model.messages.get_message(message));
+                let is_unprotected = model.is_unprotected_since(agent, index);
                 ensure!(
-                    fence <= *number || model.is_unprotected(agent),
+                    fence <= *number
+                        || model.apply_exemption(Exemption::UnnoticedRestoreOfTask, is_unprotected),
                     "{message:?} continued task {} from tip {number} of {agent} past its fence {fence}",
                     task.id
                 );

@@ -1,21 +1,21 @@
 //! A task's messages reach the consumer that took its request, in order, and a task that was
-//! canceled while it waited starts no handler.
+//! canceled while it waited starts no handler. No task changes after its deadline.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use zoweave_client::types::{ReceivedMessage, TaskRole};
+use zoweave_client::types::{EventData, ReceivedMessage, TaskRole};
 use zoweave_protocol::{Instant, TaskId, TaskState, Timestamp};
 
-use super::{Check, Model, ensure};
+use super::{Check, Exemption, Model, ensure};
 use crate::history::Record;
+use crate::world::START_TIME;
 use crate::{Host, MessageIndex, Observation};
 
 #[derive(Default)]
 pub(super) struct TaskCheck {
     /// By the worker's node.
     tasks: BTreeMap<(usize, TaskId), StartedTask>,
-    /// The nodes at which a lease may have expired.
-    interrupted_nodes: BTreeSet<usize>,
+
     /// The start and the end of each period in which no consumer of a node polled.
     idle_periods: BTreeMap<usize, Vec<(Instant, Timestamp)>>,
 }
@@ -29,9 +29,19 @@ struct StartedTask {
 impl Check<'_> for TaskCheck {
     fn check_record(&mut self, model: &Model, record: &Record) -> Result<(), String> {
         match record.observation {
-            Observation::ConsumerStopped { node }
-            | Observation::Paused { host: Host::Node(node) } => {
-                self.interrupted_nodes.insert(node);
+            Observation::NodeEvent { node, event: EventData::Task(ref task) } => {
+                let deadline = Instant(0) + task.deadline.duration_since(START_TIME);
+                let request = model.messages.find_task_request(task.id);
+                ensure!(
+                    request.is_none_or(|request| model.is_within_deadline(
+                        request,
+                        deadline,
+                        node,
+                        record.time
+                    )),
+                    "node {node} changed {task:?} {:?} after its deadline",
+                    record.time.duration_since(deadline)
+                );
             }
             Observation::ConsumerResumed { node, idle_since, wall_time } => {
                 self.idle_periods.entry(node).or_default().push((idle_since, wall_time));
@@ -66,24 +76,32 @@ impl TaskCheck {
             self.tasks.insert((node, context.id), task);
         }
         let Some(task) = self.tasks.get_mut(&(node, context.id)) else { return Ok(()) };
+        let (request, previous) = (model.messages.get_message(task.request), task.last_message);
         ensure!(
-            consumer == task.owner || self.interrupted_nodes.contains(&node),
+            consumer == task.owner
+                || model.get_host(Host::Node(node)).consumer_stop_index > request.creation_index,
             "{message:?} went to consumer {consumer}, but consumer {} owns its task",
             task.owner
         );
-        let (request, previous) = (model.messages.get_message(task.request), task.last_message);
+
         // After an undetected restore, the worker runs its handlers again from the backup's state.
         let is_unfenced = model.find_agent(node, &received.agent).is_some_and(|worker| {
-            model.is_unprotected(worker) && model.has_diverged_since(worker, request.creation_index)
+            model.is_unprotected_since(worker, request.creation_index)
+                && model.has_diverged_since(worker, request.creation_index)
         });
         ensure!(
             previous <= message
-                || is_unfenced
-                || model.has_diverged_since(received.sender, request.creation_index),
+                || received.redelivered
+                || model.apply_exemption(Exemption::UnnoticedRestoreOfTask, is_unfenced)
+                || model.apply_exemption(
+                    Exemption::OrderAcrossOutboxes,
+                    model.has_diverged_since(received.sender, request.creation_index)
+                ),
             "{message:?} was processed after {previous:?} of the same task"
         );
         task.last_message = message;
-        let canceled_at = received.accepted_at + model.max_clock_offset;
+        let canceled_at = received.accepted_at
+            + model.clocks.compute_error([Host::Node(node)], request.creation_index);
         let mut idle_periods = self.idle_periods.get(&node).into_iter().flatten();
         ensure!(
             context.state != Some(TaskState::Canceled)

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use zoweave_protocol::{AgentId, Epoch, HubId, View};
 
-use super::{Check, Model, ensure};
+use super::{Check, Exemption, Model, ensure};
 use crate::history::Record;
 use crate::{Host, HubFact, LogFact, Observation};
 
@@ -67,10 +67,11 @@ impl Check<'_> for ViewInvariants {
                     .home_proposals
                     .get(&notice.home())
                     .is_some_and(|indexes| indexes[1] > index);
+                let is_lost = model.has_quorum_restore_since(agent, index);
                 ensure!(
                     served_tip >= tip
                         || !has_returned
-                        || model.has_quorum_restore_since(agent, index),
+                        || model.apply_exemption(Exemption::TipLostByAllSigners, is_lost),
                     "hub {hub} served tip {served_tip} of {agent} after its return, but its group has tip {tip}"
                 );
             }
@@ -147,8 +148,13 @@ impl ViewInvariants {
             ensure!(
                 predecessor.is_none_or(|predecessor| predecessor >= earlier)
                     || earlier.move_count != later.move_count
-                    || model
-                        .has_quorum_restore_since(agent, get_index(*earlier).min(get_index(later))),
+                    || model.apply_exemption(
+                        Exemption::EpochLostByAllSigners,
+                        model.has_quorum_restore_since(
+                            agent,
+                            get_index(*earlier).min(get_index(later))
+                        )
+                    ),
                 "hub {} granted {later:?} of {agent} without having read {earlier:?}",
                 grantor.0
             );

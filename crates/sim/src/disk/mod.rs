@@ -5,7 +5,7 @@ mod volume;
 
 use zoweave_protocol::Instant;
 use zoweave_runtime::Store;
-use zoweave_runtime::store::{Batch, CommitNumber, MemoryDisk, Snapshot};
+use zoweave_runtime::store::{Batch, CommitNumber, MemoryDisk, Reserve, Snapshot};
 
 use self::real_store::RealStore;
 use crate::StopKind;
@@ -88,6 +88,13 @@ impl Disk {
         let store = self.get_open_store();
         let byte_count = store.map_or(u64::MAX, |store| store.writer().measure_available_bytes());
         if self.free_space == FreeSpace::All { byte_count } else { 0 }
+    }
+
+    /// Returns the reserve as of the last [`Self::measure_available_bytes`].
+    pub fn get_reserve(&mut self) -> Reserve {
+        let reserve =
+            self.get_open_store().map_or(Reserve::UNLIMITED, |store| store.writer().reserve());
+        if self.free_space == FreeSpace::None { Reserve::EXHAUSTED } else { reserve }
     }
 
     /// Keeps a prefix of the unsynced batches. It panics unless a real store has done the same.

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use rand::RngExt;
+use zoweave_client::types::AccessRule;
+use zoweave_node::command::ContactsCommand;
 use zoweave_node::keyring::KeyringStorage;
 use zoweave_protocol::{AgentId, RotationSecret};
 
@@ -23,6 +25,7 @@ pub(super) enum Repair {
     FreeDisk(Host),
     ReturnSecrets(usize, Vec<RotationSecret>),
     ResumeConsumer(usize),
+    SetAccessRule(usize, AccessRule),
     RemoveFilter(FilterKey),
     RemoveBandwidthLimit(Host, Host),
     RemovePathFault(Host, Host),
@@ -302,6 +305,9 @@ impl Driver {
             }
             Repair::ResumeConsumer(node) => {
                 simulation.set_consumer_mode(node, ConsumerMode::Acknowledge);
+            }
+            Repair::SetAccessRule(node, rule) => {
+                simulation.submit_command(node, ContactsCommand::SetAccessRule(rule));
             }
             Repair::RemoveBandwidthLimit(sender, receiver) => {
                 simulation.set_bandwidth(sender, receiver, 0);

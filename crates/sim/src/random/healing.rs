@@ -1,17 +1,18 @@
 //! Ends every fault, and then requires the federation to finish its work and to take new work.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use zoweave_client::types::{AgentInfo, AgentState, EventData};
 use zoweave_node::Reply;
-use zoweave_node::command::IdentityCommand;
+use zoweave_node::command::{ContactsCommand, IdentityCommand};
 use zoweave_protocol::wire::LookupFrame;
 use zoweave_protocol::wire::lookup::{AnswerStatus, Submission};
-use zoweave_protocol::{AgentId, FailureReason, TaskId};
+use zoweave_protocol::{AgentId, AlertKind, FailureReason, TaskId};
 
 use super::Driver;
 use super::faults::Repair;
-use crate::checker::{Model, Property, ensure};
+use crate::checker::{Exemption, Model, Property, ensure};
 use crate::{Agent, Host, Observation, StopKind};
 
 /// Covers a link's timeout, a login's timeout and a move without the old hub, one after another.
@@ -20,6 +21,8 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
 const LINK_TIMEOUT: Duration = Duration::from_secs(30);
 /// Above what a run signs for one agent.
 const MAX_LOST_ROTATION_COUNT: u32 = 40;
+/// One for each of up to four agents whose recovery is noticed late, and one that must succeed.
+const MAX_EXCHANGE_COUNT: usize = 5;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Driver {
@@ -35,15 +38,19 @@ impl Driver {
             self.tasks.retain(|(_, [requester, _])| requester.node != clone);
         }
         self.complete_federation_changes();
-        self.forget_unprotected_agents();
+        // A restore can bring a removed rule back.
+        for (node, rule) in std::mem::take(&mut self.rule_removals) {
+            self.simulation.submit_command(node, ContactsCommand::SetAccessRule(rule));
+        }
         // Backoff intervals grow with the length of an outage.
         let timeout = PROGRESS_TIMEOUT + self.simulation.now().duration_since(Default::default());
 
         self.require_within(timeout, Property::P5, Self::check_evidence)?;
         self.require_within(timeout, Property::Progress, Self::check_agents)?;
         self.require_within(timeout, Property::Progress, Self::check_outcomes)?;
-        self.exchange_new_messages(timeout)?;
-        self.require_within(timeout, Property::P3, Self::check_tasks)
+        self.exchange_new_messages(timeout, MAX_EXCHANGE_COUNT)?;
+        self.require_within(timeout, Property::P3, Self::check_tasks)?;
+        self.check_deadlines().map_err(|detail| (Property::P3, detail))
     }
 
     /// Progress must not depend on the direct path between two hubs, if there is a third.
@@ -64,15 +71,54 @@ impl Driver {
         model
     }
 
-    fn forget_unprotected_agents(&mut self) {
+    fn count_exemption(&mut self, exemption: Exemption) {
+        *self.simulation.exemption_counts.entry(exemption).or_default() += 1;
+    }
+
+    /// Stops checking the progress of one agent for which an exemption exists. Returns whether one does.
+    fn exempt_stalled_agent(&mut self) -> bool {
         let model = self.build_model();
-        // A retired agent logs in nowhere, so nothing brings back a retirement that its group lost.
-        let is_unprotected = |id: &AgentId| {
-            model.is_unprotected(*id)
-                || (self.retiring_agents.contains(id) && model.has_group_loss(*id))
-        };
-        let ids: Vec<_> = self.agents.iter().map(|agent| agent.id).filter(is_unprotected).collect();
-        ids.into_iter().for_each(|id| self.forget_agent(id));
+        let exempt = self.agents.iter().find_map(|&Agent { id, .. }| {
+            if self.retiring_agents.contains(&id) && model.has_group_loss(id) {
+                return Some((id, Exemption::StallAfterLostRetirement));
+            }
+            model.may_have_lost_key_event(id).then_some((id, Exemption::StallAfterLostKeyEvent))
+        });
+        let Some((id, exemption)) = exempt else { return false };
+        self.count_exemption(exemption);
+        self.forget_agent(id);
+        true
+    }
+
+    fn check_deadlines(&mut self) -> Result<(), String> {
+        for (task, agents) in self.tasks.clone() {
+            for agent in agents {
+                let now = self.simulation.now();
+                let info = self.simulation.get_task(&agent, task, Duration::ZERO);
+                ensure!(
+                    info.as_ref().is_none_or(|info| info.state.is_terminal())
+                        || self.build_model().may_task_be_open(task, agent.node, now),
+                    "{info:?} is open after its deadline"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns, for each hub's `duplicity` alert about `agent`, whether that hub must still have the evidence.
+    fn list_evidence_reports(&self, agent: AgentId) -> Vec<bool> {
+        let (model, members) = (self.build_model(), self.list_member_hubs());
+        let reports = self.simulation.history().observations().enumerate().filter_map(
+            |(index, observation)| match observation {
+                Observation::Alert { host: host @ Host::Hub(hub), alert }
+                    if (alert.kind, alert.agent) == (AlertKind::Duplicity, Some(agent)) =>
+                {
+                    Some(members.contains(hub) && model.get_host(*host).restore_index < index)
+                }
+                _ => None,
+            },
+        );
+        reports.collect()
     }
 
     /// Repeats `check`, with doubling intervals, until it passes.
@@ -86,6 +132,10 @@ impl Driver {
         while let Err(detail) = check(self) {
             let elapsed = self.simulation.now().duration_since(start);
             if elapsed > timeout {
+                self.simulation.world.print_trace(format_args!("## timeout: {detail}"));
+                if self.exempt_stalled_agent() {
+                    continue;
+                }
                 return Err((property, format!("{detail} after {elapsed:.0?} without faults")));
             }
             self.simulation.run_for(elapsed.clamp(MIN_POLL_INTERVAL, timeout / 10));
@@ -93,16 +143,30 @@ impl Driver {
         Ok(())
     }
 
-    /// Shows each fork again, since a restore may have erased it before it spread.
+    /// Shows a fork again only if no hub has met it, or restores may have erased it before it spread.
     fn check_evidence(&mut self) -> Result<(), String> {
         for log in self.forks.clone() {
             let (agent, fork) = (log[0].agent(), &log[log.len() - 1]);
+            let reports = self.list_evidence_reports(agent);
+            let is_stored = reports.contains(&true);
             // A restore of the node may have erased the only copy of the other branch.
-            if !self.has_notice_for(agent, fork.sequence_number()) {
+            if !is_stored && !self.has_notice_for(agent, fork.sequence_number()) {
                 self.forget_agent(agent);
                 continue;
             }
-            for hub in self.list_member_hubs() {
+            let members = self.list_member_hubs();
+            let must_submit = !is_stored
+                && (reports.is_empty()
+                    || !members.iter().any(|hub| {
+                        matches!(
+                            self.simulation.query_hub(*hub, agent).status,
+                            AnswerStatus::Duplicitous(_)
+                        )
+                    }));
+            if must_submit && !reports.is_empty() {
+                self.count_exemption(Exemption::EvidenceLostByAllHolders);
+            }
+            for hub in members.into_iter().filter(|_| must_submit) {
                 let link = self.simulation.connect(hub, None);
                 let submission = Submission {
                     tag: 0,
@@ -183,7 +247,11 @@ impl Driver {
     }
 
     /// Sends a message around the ring of agents, in both directions.
-    fn exchange_new_messages(&mut self, timeout: Duration) -> Result<(), (Property, String)> {
+    fn exchange_new_messages(
+        &mut self,
+        timeout: Duration,
+        remaining_count: usize,
+    ) -> Result<(), (Property, String)> {
         self.messages.clear();
         // Until a sender notices a dead link, it may rely on keys from before a recovery.
         let delay =
@@ -202,32 +270,43 @@ impl Driver {
             }
         }
         self.require_within(timeout, Property::Progress, Self::check_outcomes)?;
-        // An agent can look attached until it notices the last fault.
-        if self.list_fences() != fences || self.has_late_mail_fence(start_index) {
-            return self.exchange_new_messages(timeout);
-        }
+        let (new_fences, mut must_repeat) = (self.list_fences(), false);
         for (message, agents) in self.messages.clone() {
             let result = self.simulation.get_result(message).cloned();
             if !matches!(&result, Some(Ok(outcome)) if outcome.failure.is_none())
                 && !agents.iter().any(|agent| self.is_frozen(agent))
             {
-                return Err((Property::Progress, format!("{message:?} ended as {result:?}")));
+                // An agent can look attached until it notices the last fault.
+                let has_late_recovery =
+                    agents.iter().any(|agent| new_fences.get(&agent.id) != fences.get(&agent.id))
+                        || self.has_late_mail_fence(&agents, start_index);
+                if has_late_recovery && remaining_count > 1 {
+                    must_repeat = true;
+                } else if agents
+                    .iter()
+                    .any(|agent| self.build_model().may_have_lost_key_event(agent.id))
+                {
+                    self.count_exemption(Exemption::StallAfterLostKeyEvent);
+                } else {
+                    return Err((Property::Progress, format!("{message:?} ended as {result:?}")));
+                }
             }
         }
-        Ok(())
+        if must_repeat { self.exchange_new_messages(timeout, remaining_count - 1) } else { Ok(()) }
     }
 
-    /// Whether a node pinned an agent's key only after `start_index`, because that agent's recovery
+    /// Whether the sender pinned the recipient's key only after `start_index`, because a recovery
     /// without an entry was lost from the broadcast. Mail for the earlier key ends as `outcome_unknown`.
-    fn has_late_mail_fence(&self, start_index: usize) -> bool {
+    fn has_late_mail_fence(&self, [sender, recipient]: &[Agent; 2], start_index: usize) -> bool {
         self.simulation.history().observations().skip(start_index).any(|observation| {
-            let Observation::NodeEvent { event: EventData::PinAdvanced { peer, .. }, .. } =
+            let Observation::NodeEvent { node, event: EventData::PinAdvanced { peer, .. } } =
                 *observation
             else {
                 return false;
             };
             let model = self.build_model();
-            model.has_incomplete_import(peer)
+            (node, peer) == (sender.node, recipient.id)
+                && model.has_incomplete_import(peer)
                 && (model.has_group_loss(peer) || self.frame_loss.drops_bulletins)
         })
     }
@@ -241,12 +320,17 @@ impl Driver {
             {
                 continue;
             }
+            let ids = [requester.id, worker.id];
             let sides = [requester, worker]
                 .map(|agent| self.simulation.get_task(&agent, task, Duration::ZERO));
             let is_lost = (sides.iter()).any(|side| {
                 side.as_ref().is_none_or(|info| info.reason == Some(FailureReason::Restored))
             });
             let is_open = sides.iter().flatten().any(|info| !info.state.is_terminal());
+            if is_lost && is_open && self.build_model().is_task_unprotected(task, ids) {
+                self.count_exemption(Exemption::UnnoticedRestoreOfTask);
+                continue;
+            }
             ensure!(!(is_lost && is_open), "task {task} has ended at one side only: {sides:?}");
         }
         Ok(())
@@ -257,8 +341,12 @@ impl Driver {
         self.simulation.call_node::<Reply>(agent.node, command).try_into().ok()
     }
 
-    fn list_fences(&mut self) -> Vec<Option<u32>> {
-        self.agents.clone().iter().map(|agent| Some(self.find_agent_info(agent)?.fence)).collect()
+    fn list_fences(&mut self) -> BTreeMap<AgentId, u32> {
+        self.agents
+            .clone()
+            .iter()
+            .filter_map(|agent| Some((agent.id, self.find_agent_info(agent)?.fence)))
+            .collect()
     }
 
     /// Whether the agent is, or is about to be, retired or duplicitous.
@@ -266,8 +354,7 @@ impl Driver {
         let mut alerts = self.simulation.history().list_alerts().into_iter();
         self.retiring_agents.contains(&agent.id)
             || alerts.any(|(_, alert)| {
-                (alert.kind, alert.agent)
-                    == (zoweave_protocol::AlertKind::Duplicity, Some(agent.id))
+                (alert.kind, alert.agent) == (AlertKind::Duplicity, Some(agent.id))
             })
     }
 

@@ -12,6 +12,7 @@ mod forgery;
 mod frame_loss;
 mod healing;
 mod profile;
+mod scenarios;
 mod sweep;
 mod view_faults;
 mod workload;
@@ -22,6 +23,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use zoweave_client::types::AccessRule;
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::wire::LookupFrame;
 use zoweave_protocol::wire::lookup::{Query, QueryMode};
@@ -32,8 +34,9 @@ use self::dishonest_home::DishonestHome;
 use self::faults::Repair;
 use self::frame_loss::FrameLoss;
 use self::profile::{Action, Profile, Trigger, Wait};
+pub use self::scenarios::FIRST_SCENARIO_SEED;
 pub use self::sweep::{Sweep, SweepReport};
-use crate::checker::{Property, Violation};
+use crate::checker::{Model, Property, Violation, check_records};
 use crate::monitor::Activity;
 use crate::network::Path;
 use crate::{Agent, Backup, Host, MessageIndex, Simulation};
@@ -58,10 +61,13 @@ pub fn run_seed(seed: u64, removed_rule: Option<Rule>) -> (Simulation, Result<()
         let message = message.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
         Err((Property::NoPanic, message.to_owned()))
     });
-    let simulation = driver.simulation;
+    let mut simulation = driver.simulation;
     let time = simulation.now();
     let result = result.map_err(|(property, detail)| Violation { property, time, detail });
-    let result = simulation.check_promises().and(result);
+    let mut model = Model::new(simulation.federation(), simulation.settings());
+    model.exemption_counts.replace(simulation.exemption_counts.clone());
+    let result = check_records(&mut model, simulation.history().records()).and(result);
+    simulation.exemption_counts = model.exemption_counts.take();
     (simulation, result)
 }
 
@@ -77,6 +83,10 @@ struct Driver {
     tasks: Vec<(TaskId, [Agent; 2])>,
     /// Each message, with its sender and its recipient.
     messages: Vec<(MessageIndex, [Agent; 2])>,
+    /// The messages whose idempotency keys are free again.
+    expired_messages: Vec<(MessageIndex, [Agent; 2])>,
+    /// Each node with a request that removes one of its access rules.
+    rule_removals: Vec<(usize, AccessRule)>,
     retiring_agents: Vec<AgentId>,
     /// The hubs to which an agent was ever told to move.
     move_targets: Vec<usize>,
@@ -120,6 +130,8 @@ impl Driver {
             clones: Vec::new(),
             tasks: Vec::new(),
             messages: Vec::new(),
+            expired_messages: Vec::new(),
+            rule_removals: Vec::new(),
             retiring_agents: Vec::new(),
             move_targets: Vec::new(),
             federations: Vec::new(),

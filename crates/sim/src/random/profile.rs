@@ -16,6 +16,7 @@ use zoweave_protocol::settings::SettingOverrides;
 use zoweave_runtime::scheduling::Cost;
 
 use super::Driver;
+use super::scenarios::Scenario;
 use crate::monitor::Activity;
 use crate::{Options, Timing};
 
@@ -166,6 +167,7 @@ enum WaitKind {
 #[derive(Debug)]
 pub(super) struct Profile {
     pub options: Options,
+    pub scenario: Option<Scenario>,
     /// The node of each agent.
     pub agent_nodes: Vec<usize>,
     pub agents_per_link: NonZeroUsize,
@@ -186,13 +188,30 @@ pub(super) struct Profile {
     pub checkpoint_bias: f64,
     /// Among how many of the latest states a restore chooses, with weights. 0 wipes the disk.
     pub backup_ages: [(usize, u32); 4],
-    /// Indexes into [`ACTIONS`], with their weights.
+    /// Indexes into the scenario's actions or else [`ACTIONS`], with their weights.
     actions: Vec<(usize, u32)>,
     waits: Vec<(WaitKind, u32)>,
 }
 
 impl Profile {
     pub fn draw(rng: &mut ChaCha8Rng, seed: u64) -> Self {
+        let mut profile = Self::draw_with_focus(rng, seed);
+        profile.scenario = Scenario::from_seed(seed);
+        if let Some(scenario) = profile.scenario {
+            scenario.adjust_options(&mut profile.options);
+            (profile.has_initial_lag, profile.initial_faults, profile.triggers) =
+                (false, &[], &TRIGGERS);
+            profile.actions.clear();
+            for (index, &(_, percentage)) in scenario.list_actions().iter().enumerate() {
+                if rng.random_ratio(percentage, 100) {
+                    profile.actions.push((index, rng.random_range(1..=4) * percentage));
+                }
+            }
+        }
+        profile
+    }
+
+    fn draw_with_focus(rng: &mut ChaCha8Rng, seed: u64) -> Self {
         let focus = choose_weighted(
             rng,
             &[
@@ -257,6 +276,7 @@ impl Profile {
         let (settings, timing) = (draw_settings(rng), draw_timing(rng));
         Self {
             options: Options { seed, hub_count, node_hubs, settings, timing },
+            scenario: None,
             agent_nodes: (0..node_count).chain(rng.random_ratio(1, 3).then_some(0)).collect(),
             agents_per_link: if rng.random() { NonZeroUsize::MIN } else { NonZeroUsize::MAX },
             inbox_capacity: choose_weighted(rng, &[(2, 1), (1000, 5)]),
@@ -303,7 +323,8 @@ impl Profile {
     }
 
     pub fn draw_action(&self, rng: &mut ChaCha8Rng) -> Action {
-        ACTIONS[choose_weighted(rng, &self.actions)].0
+        let index = choose_weighted(rng, &self.actions);
+        self.scenario.map_or_else(|| ACTIONS[index].0, |scenario| scenario.list_actions()[index].0)
     }
 
     /// Returns the trigger for which the next action waits, if any.

@@ -1,15 +1,17 @@
 //! Runs a range of seeds on several threads.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::sync::Mutex;
 use std::time::Duration;
 
+use zoweave_client::types::Outcome;
 use zoweave_protocol::Instant;
 use zoweave_protocol::mutation::Rule;
 
 use super::run_seed;
-use crate::checker::{Property, Violation};
+use crate::checker::{ExemptionCounts, Property, Violation};
 use crate::{Observation, Simulation};
 
 #[derive(Debug, Clone)]
@@ -37,6 +39,10 @@ pub struct SweepReport {
     pub notice_count: u64,
     pub attach_count: u64,
     pub handler_run_count: u64,
+    /// The failed messages, by reason.
+    pub failure_counts: BTreeMap<String, u64>,
+    /// The number of seeds in which each exemption applied.
+    pub exemption_counts: ExemptionCounts,
 }
 
 impl Sweep {
@@ -75,8 +81,15 @@ impl SweepReport {
     fn add_run(&mut self, simulation: &Simulation) {
         self.seed_count += 1;
         self.virtual_time += simulation.now().duration_since(Instant(0));
+        for exemption in simulation.exemption_counts.keys() {
+            *self.exemption_counts.entry(*exemption).or_default() += 1;
+        }
         for observation in simulation.history().observations() {
             *match observation {
+                Observation::MessageFinished {
+                    outcome: Outcome { failure: Some(failure), .. },
+                    ..
+                } => self.failure_counts.entry(failure.reason.to_string()).or_default(),
                 Observation::Stopped { .. } => &mut self.stop_count,
                 Observation::Restored { .. } => &mut self.restore_count,
                 Observation::Cloned { .. } => &mut self.clone_count,

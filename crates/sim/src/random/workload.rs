@@ -13,6 +13,7 @@ use zoweave_protocol::{Name, TaskId, TaskState};
 use super::Driver;
 use super::faults::Repair;
 use super::profile::choose_weighted;
+use super::scenarios::Scenario;
 use crate::application::DEFAULT_MAX_IN_FLIGHT;
 use crate::{Agent, ConsumerMode, MessageRequest};
 
@@ -196,17 +197,21 @@ impl Driver {
         agent.on_node(self.choose_item(&nodes))
     }
 
-    fn send_request(&mut self, agents: [Agent; 2], request: MessageRequest) {
+    pub(super) fn send_request(&mut self, agents: [Agent; 2], request: MessageRequest) {
         self.messages.push((self.simulation.send_request(&agents[0], request), agents));
     }
 
     /// Most messages outlive the run, so that only a lack of progress can keep them from finishing.
     fn draw_ttl_ms(&mut self) -> Option<u64> {
+        if self.profile.scenario == Some(Scenario::LongLifetimes) {
+            // From 66 s to 6 days.
+            return self.rng.random_ratio(5, 6).then(|| 1 << self.rng.random_range(16..30));
+        }
         self.rng.random_ratio(1, 6).then(|| 1 << self.rng.random_range(2..16))
     }
 
     /// Every seventh payload is large enough for the background lane.
-    fn format_payload(&self) -> String {
+    pub(super) fn format_payload(&self) -> String {
         let number = self.messages.len();
         let padding_length = if number % 7 == 3 { MIN_BACKGROUND_BYTES } else { 0 };
         format!("payload {number}{}", " ".repeat(padding_length))

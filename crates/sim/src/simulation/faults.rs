@@ -252,6 +252,9 @@ impl Simulation {
 
     pub fn set_consumer_mode(&mut self, node: usize, mode: ConsumerMode) {
         let application = &mut self.nodes[node].application;
+        if mode == ConsumerMode::Reject {
+            self.world.record_observation(Observation::ConsumerRejects { node });
+        }
         if mode == ConsumerMode::Idle {
             application.idle_since.get_or_insert(self.world.now);
             self.world.record_observation(Observation::ConsumerStopped { node });
@@ -268,6 +271,15 @@ impl Simulation {
             mode == ConsumerMode::Idle && matches!(call, Call::PollInbox(_))
         });
         self.run_application(node);
+    }
+
+    /// Has the node's consumers ask for redelivery, from their next poll on.
+    pub fn enable_redelivery(&mut self, node: usize, max_attempts: u32) {
+        self.world.record_observation(Observation::RedeliveryEnabled { node });
+        for consumer in &mut self.nodes[node].application.consumers {
+            consumer.max_attempts = Some(max_attempts);
+        }
+        self.disconnect_application(node);
     }
 
     /// Kills the node's first consumer in its handlers, and starts another. Its lease is 5 s.

@@ -25,6 +25,7 @@ use zoweave_runtime::{LinkId, RequestId};
 pub use self::commands::Agent;
 pub use self::unauthenticated::UnauthenticatedLink;
 use crate::application::{Application, Messages};
+use crate::checker::ExemptionCounts;
 use crate::history::{History, Observation};
 use crate::network::{Arrival, Packet};
 use crate::process::{Control, Process};
@@ -64,6 +65,8 @@ pub struct Simulation {
     request_count: u64,
     /// How many more events may run. It turns a livelock into a panic.
     pub(crate) event_budget: u64,
+    /// Of a random run.
+    pub(crate) exemption_counts: ExemptionCounts,
     hub_replies: BTreeMap<RequestId, Option<zoweave_hub::Reply>>,
     /// The hubs that are current, but could still lose what they have pulled in a crash.
     unsynced_catch_ups: BTreeSet<usize>,
@@ -123,6 +126,7 @@ impl Simulation {
             unauthenticated_links: BTreeMap::new(),
             request_count: 0,
             event_budget: u64::MAX,
+            exemption_counts: ExemptionCounts::new(),
             hub_replies: BTreeMap::new(),
             unsynced_catch_ups: BTreeSet::new(),
             node_replies: BTreeMap::new(),

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 use zoweave_protocol::federation::FederationChange;
-use zoweave_protocol::session_log::SessionReport;
+use zoweave_protocol::session_log::{LoggedClaim, SessionEntry, SessionReport};
 use zoweave_protocol::wire::ViewFrame;
 use zoweave_protocol::wire::view::{ViewBody, ViewReply, ViewRequest};
-use zoweave_protocol::{AgentId, Frame, View};
-use zoweave_sim::{Host, Options, Simulation, StopKind};
+use zoweave_protocol::{AgentId, Frame, HubId, Timestamp, View};
+use zoweave_sim::{FrameAction, Host, Options, Simulation, StopKind};
 
 use crate::federation_changes::publish_change;
 
@@ -80,4 +82,199 @@ fn backup_refuses_entries_beyond_the_groups_quota() {
         matches!(replies, [ViewReply::ReportsStored { .. }, ViewReply::State(_)]),
         "{replies:?}"
     );
+}
+
+fn get_serving_view(simulation: &mut Simulation) -> Option<View> {
+    let home = simulation.hub_id(0);
+    let views = simulation.get_hub_status(0).views;
+    views.iter().find(|status| status.home == home && status.is_serving)?.view
+}
+
+fn restart_home_hub(simulation: &mut Simulation) {
+    simulation.restart_host(Host::Hub(0), StopKind::Kill);
+    simulation.run_for(5 * SETTLE_TIME);
+}
+
+#[test]
+fn group_serves_again_after_a_promise_of_the_highest_admitted_number() {
+    let mut simulation = Simulation::start(Options::default());
+    let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
+    simulation.run_for(SETTLE_TIME);
+    let number = (0..64).rev().fold(0, |admitted, bit| {
+        let number = admitted | 1 << bit;
+        match call_member(&mut simulation, 1, ViewRequest::DescribeLog { number }) {
+            ViewReply::LogDescription(_) => number,
+            _ => admitted,
+        }
+    });
+    for member in 0..DISHONEST_HUB {
+        call_member(&mut simulation, member, ViewRequest::DescribeLog { number });
+    }
+
+    restart_home_hub(&mut simulation);
+
+    assert!(get_serving_view(&mut simulation).is_some_and(|view| view.number > number));
+    let message = simulation.send_message(&bob, &alice, "hello");
+    simulation.assert_delivered(message);
+}
+
+#[test]
+fn view_after_a_false_report_of_a_loss_is_trusted() {
+    let mut simulation = Simulation::start(Options::default());
+    simulation.run_for(SETTLE_TIME);
+    let min_trusted_number = View::compute_max_number(0);
+    call_member(&mut simulation, 0, ViewRequest::RecordLoss { min_trusted_number });
+
+    restart_home_hub(&mut simulation);
+
+    assert!(get_serving_view(&mut simulation).unwrap().number >= min_trusted_number);
+}
+
+/// Returns a view of the dishonest hub whose backup is hub 1.
+fn build_view(simulation: &Simulation, round: u64) -> View {
+    let [primary, backup] = [DISHONEST_HUB, 1].map(|hub| simulation.hub_id(hub));
+    View { number: (1 << 49) + (round << 20), primary, backup, group_version: 1 }
+}
+
+fn install_empty_log(simulation: &mut Simulation, view: View, missing_view: Option<View>) {
+    let request =
+        ViewRequest::InstallLog { view, installed: None, fingerprints: Vec::new(), missing_view };
+    assert_eq!(call_member(simulation, 1, request), ViewReply::Granted);
+}
+
+/// Hub 1 admits 128 entries, or 2,730 claims.
+fn start_with_small_quota() -> Simulation {
+    let mut simulation = Simulation::new(Options::default());
+    simulation.hub_config_mut(1).quotas.group_bytes = "64 KiB".parse().unwrap();
+    simulation.start_stopped_hosts();
+    simulation.run_for(SETTLE_TIME);
+    simulation
+}
+
+/// Gives hub 1, which has no space left, 16 entries with 500 claims each.
+fn flood_claims(simulation: &mut Simulation, view: View) {
+    install_empty_log(simulation, view, None);
+    simulation.set_disk_full(Host::Hub(1), true);
+    let build_claim =
+        |time| LoggedClaim { expires_at: Timestamp(u64::MAX - time), digest: [0; 16] };
+    let entry = SessionEntry { claims: (0..500).map(build_claim).collect(), ..Default::default() };
+    let build_report = |byte| SessionReport {
+        agent: AgentId([byte; 32]),
+        entry: entry.clone(),
+        is_complete: true,
+    };
+    let (number, reports) = (view.number, (0..16).map(build_report).collect());
+    call_member(
+        simulation,
+        1,
+        ViewRequest::StoreReports { number, index: 0, reports, missing_view: None },
+    );
+}
+
+#[test]
+fn backup_without_space_keeps_no_claims_beyond_the_groups_quota() {
+    let mut simulation = start_with_small_quota();
+    let view @ View { number, .. } = build_view(&simulation, 0);
+    flood_claims(&mut simulation, view);
+
+    let request = ViewRequest::ReadFormerEntries { number, former_number: number, after: None };
+    let reply = call_member(&mut simulation, 1, request);
+
+    let ViewReply::FormerEntries { entries, .. } = reply else { panic!("{reply:?}") };
+    let claim_count: usize = entries.iter().map(|(_, entry)| entry.claims.len()).sum();
+    assert!((2000..=3000).contains(&claim_count), "{claim_count} claims");
+    assert_eq!(entries[15].1.horizon, Timestamp(u64::MAX));
+}
+
+#[test]
+fn backup_without_space_keeps_no_removed_entries_beyond_the_groups_quota() {
+    let mut simulation = start_with_small_quota();
+    let [former, view] = [0, 1].map(|round| build_view(&simulation, round));
+    flood_claims(&mut simulation, former);
+
+    install_empty_log(&mut simulation, view, Some(former));
+
+    let (number, former_number) = (view.number, former.number);
+    let request = ViewRequest::ReadFormerEntries { number, former_number, after: None };
+    assert!(call_member(&mut simulation, 1, request) == ViewReply::LogLost);
+}
+
+#[test]
+fn read_of_a_log_that_names_itself_as_missing_ends() {
+    let mut simulation = start_with_small_quota();
+    let view = build_view(&simulation, 0);
+    install_empty_log(&mut simulation, view, Some(view));
+    for member in 0..DISHONEST_HUB {
+        call_member(&mut simulation, member, ViewRequest::Announce(view));
+    }
+    simulation.run_for(SETTLE_TIME);
+
+    simulation.set_frame_filter(|_, _, frame| {
+        if let Frame::View(ViewFrame { body: ViewBody::Request(request), .. }) = frame {
+            assert!(!matches!(request, ViewRequest::ReadFormerEntries { .. }), "{request:?}");
+        }
+        FrameAction::Deliver
+    });
+    simulation.run_for(SETTLE_TIME);
+    assert!(get_serving_view(&mut simulation).is_some());
+}
+
+#[test]
+fn group_serves_after_requests_with_extreme_values() {
+    for seed in 0..12 {
+        let mut simulation = Simulation::start(Options { seed, ..Options::default() });
+        simulation.create_agent(0, "alice");
+        simulation.run_for(SETTLE_TIME);
+        let mut rng = rand_chacha::ChaCha20Rng::seed_from_u64(seed);
+        let hubs = [simulation.hub_id(0), simulation.hub_id(1), simulation.hub_id(5), HubId::MAX];
+        for _ in 0..60 {
+            let member = rng.random_range(0..2);
+            let reply = call_member(&mut simulation, member, ViewRequest::ReadState);
+            let ViewReply::State(state) = reply else { panic!("{reply:?}") };
+            let promised = state.votes.promised_number;
+            let [view, other] = [(); 2].map(|()| View {
+                number: *[0, promised, promised + 1, u64::MAX].choose(&mut rng).unwrap(),
+                primary: *hubs.choose(&mut rng).unwrap(),
+                backup: *hubs.choose(&mut rng).unwrap(),
+                group_version: *[0, 1, u32::MAX].choose(&mut rng).unwrap(),
+            });
+            let (number, missing_view) = (view.number, Some(other));
+            let fingerprints = vec![(u8::MAX, [1; 16]); rng.random_range(0..2)];
+            let requests = [
+                ViewRequest::Promise { number },
+                ViewRequest::Accept(view),
+                ViewRequest::Announce(view),
+                ViewRequest::DescribeLog { number },
+                ViewRequest::InstallLog {
+                    view,
+                    installed: Some(other),
+                    fingerprints,
+                    missing_view,
+                },
+                ViewRequest::ListEntries { number, buckets: vec![u8::MAX; 1000] },
+                ViewRequest::StoreReports {
+                    number,
+                    index: u64::MAX,
+                    reports: Vec::new(),
+                    missing_view,
+                },
+                ViewRequest::ReadFormerEntries {
+                    number,
+                    former_number: promised,
+                    after: Some(AgentId::MAX),
+                },
+                ViewRequest::RecordLoss { min_trusted_number: number },
+                ViewRequest::Resign,
+            ];
+            let body = ViewBody::Request(requests.choose(&mut rng).unwrap().clone());
+            let link = simulation.connect(member, Some(hubs[2].public_key()));
+            simulation.send_frame(
+                link,
+                ViewFrame { home: hubs[0], group_version: 1, request_id: 0, body },
+            );
+            simulation.run_for(Duration::from_millis(rng.random_range(0..500)));
+        }
+        simulation.run_for(10 * SETTLE_TIME);
+        assert!(get_serving_view(&mut simulation).is_some(), "seed {seed}");
+    }
 }

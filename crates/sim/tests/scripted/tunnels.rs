@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
+use zoweave_protocol::federation::FederationChange;
 use zoweave_protocol::wire::{SessionFrame, TunnelFrame};
 use zoweave_protocol::{Frame, HubId, InvitationId, ProcessId, Ticket};
 use zoweave_sim::{Agent, Host, Observation, Options, PathFault, Simulation, StopKind};
+
+use crate::federation_changes::publish_change;
 
 const SECOND: Duration = Duration::from_secs(1);
 const HUB_COUNT: usize = 12;
@@ -227,6 +230,30 @@ fn revocation_ends_a_tunnel_and_its_ticket() {
     assert!(simulation.run_until(SECOND, |simulation| simulation.get_link(link).is_closed));
     let message = request_tunnel(simulation, member, ticket.home, Some(ticket)).unwrap_err();
     assert!(message.contains("revoked"), "{message}");
+}
+
+#[test]
+fn removal_of_a_hub_ends_the_tunnels_and_links_of_its_tickets() {
+    let mut fixture = Fixture::start(5);
+    let home = (2..HUB_COUNT).find(|&home| fixture.is_member(home, 0)).unwrap();
+    let simulation = &mut fixture.simulation;
+    let ticket = Ticket::new(simulation.hub_key(home), InvitationId::MIN, simulation.hub_id(0));
+    let cosigners = &simulation.federation().get_group(ticket.home).unwrap().cosigners;
+    let target = *cosigners.iter().find(|hub| **hub != ticket.member).unwrap();
+    let tunnel = request_tunnel(simulation, 0, target, Some(ticket.clone())).unwrap();
+    let link = simulation.connect(0, None);
+    simulation
+        .send_frame(link, SessionFrame::JoinWithTicket { ticket, process_id: ProcessId::MIN });
+    simulation.wait_for_frame(link, |frame| (*frame == SessionFrame::Joined.into()).then_some(()));
+
+    let mut file = simulation.federation().file().clone();
+    while file.hubs.len() == HUB_COUNT {
+        let change = FederationChange::RemoveHubs(vec![format!("hub{home}")]);
+        file = publish_change(simulation, 0, &file, change);
+        simulation.run_for(SECOND);
+    }
+
+    assert_eq!([tunnel, link].map(|link| simulation.get_link(link).is_closed), [true; 2]);
 }
 
 #[test]

@@ -109,7 +109,10 @@ impl CatchUp {
     /// `is_disk_checked` says that this process has compared its rollback counter.
     pub fn update_disk_state(&mut self, context: &mut Context, home: HubId, is_disk_checked: bool) {
         if self.state().is_current() {
-            return restored_groups::record_catch_up(&mut context.io.store, home);
+            if !self.is_restored(self.member) {
+                restored_groups::record_catch_up(&mut context.io.store, home);
+            }
+            return;
         }
         let state = restored_groups::read_disk_state(&context.io.store, home, is_disk_checked);
         if state != self.restores.get_disk_state(self.member) {
@@ -140,7 +143,9 @@ impl CatchUp {
     /// Discards any pull from `peer`, and starts a new one if catch-up can still use it.
     pub fn restart_pull(&mut self, context: &mut Context, replica: &Replica, peer: HubId) {
         self.cancel_pull(peer);
-        let is_caught_up = |member| self.merged.get(&member) == Some(&MemberState::CaughtUp);
+        let is_caught_up = |member| {
+            self.merged.get(&member) == Some(&MemberState::CaughtUp) && !self.is_restored(member)
+        };
         let is_finished = is_caught_up(self.member) && replica.is_settled();
         let is_source = replica.group.contains(self.member) && replica.group.contains(peer)
             || self.find_unread_former_cosigner(context, replica) == Some(peer);
@@ -164,7 +169,10 @@ impl CatchUp {
         min_promised_number: u64,
     ) {
         let (state, promised_number) = (self.state(), replica.promised_number);
-        if state != MemberState::CaughtUp || promised_number < min_promised_number {
+        if state != MemberState::CaughtUp
+            || promised_number < min_promised_number
+            || self.is_restored(self.member)
+        {
             self.subscribers.retain(|link, _| context.links.get_role(*link).is_some());
             self.subscribers.insert(requester.link, requester);
         }
@@ -285,9 +293,12 @@ impl CatchUp {
         });
         let quorum = if may_finish { self.finish_catch_up(context, replica) } else { None };
         if self.state().is_current()
+            && self.restores.get_disk_state(self.member) != DiskState::Intact
             && (self.member != replica.group.home
                 || self.restores.is_home_version_confirmed(&replica.group))
         {
+            restored_groups::record_catch_up(&mut context.io.store, replica.group.home);
+            self.request_comparisons(context, GroupReply::DiskChecked);
             self.restores.record_disk_state(
                 self.member,
                 DiskState::Intact,
@@ -305,6 +316,10 @@ impl CatchUp {
     pub fn next_timeout(&self) -> Instant {
         (self.pulls.values().filter_map(Pull::deadline).chain(self.restores.next_timeout()))
             .fold(self.reconcile_at, Instant::min)
+    }
+
+    fn is_restored(&self, member: HubId) -> bool {
+        self.restores.get_disk_state(member) == DiskState::Restored
     }
 
     fn request_comparisons(&mut self, context: &mut Context, reply: GroupReply) {
@@ -334,7 +349,7 @@ impl CatchUp {
         if !self.state().is_current() && !mutation::is_removed(Rule::CosignerCatchesUp) {
             quorum = self.restores.check_quorum(context, replica, quorum)?;
         }
-        restored_groups::record_catch_up(&mut context.io.store, replica.group.home);
+        self.restores.is_group_restore_recorded |= quorum == Quorum::GroupRestore;
         self.merged.insert(self.member, MemberState::CaughtUp);
         self.agent_reads = AgentReads::default();
         self.notify_subscribers(context);

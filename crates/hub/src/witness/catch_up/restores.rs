@@ -3,6 +3,9 @@
 //! While the home hub is away, only `t` cosigners store a fact. A restored cosigner therefore needs `r`
 //! intact ones, whatever the home hub holds. If `t` are restored there are no such `r`, which is a
 //! group restore. The cosigners then sign nothing until the home hub has raised `restore_number`.
+//!
+//! The federation file may be restored too. If `m` is even, `r` cosigners are a threshold of a version
+//! that has removed a hub. So a restore of the home hub and `r` cosigners is a group restore as well.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,8 +29,11 @@ pub(in crate::witness) struct RestoreCheck {
     disk_states: BTreeMap<HubId, DiskState>,
     /// Whether the hub has merged the bulletins of all its neighbors.
     pub has_all_bulletins: bool,
-    /// Whether the home hub has answered this process's report.
+    /// Whether the home hub has answered this process's report. At the home hub, whether this process
+    /// has raised `restore_number`.
     pub is_group_restore_recorded: bool,
+    /// Whether a peer has replaced the version of the group with which this process started.
+    pub has_fetched_version: bool,
     evidence_deadline: Option<Instant>,
     next_report_time: Option<Instant>,
 }
@@ -100,7 +106,8 @@ impl RestoreCheck {
         self.is_intact(self.get_disk_state(group.home))
             || group.read_quorum() >= group.threshold()
             || states().filter(|state| **state != DiskState::Restored).count() >= group.threshold()
-            || states().count() == group.cosigners.len()
+            || self.is_group_restore_recorded
+            || (self.has_fetched_version && states().count() == group.cosigners.len())
     }
 
     fn check_cosigner(&mut self, context: &mut Context, group: &Group) -> bool {
@@ -114,7 +121,8 @@ impl RestoreCheck {
         let home_count =
             usize::from(self.disk_states.get(&group.home).copied().is_some_and(is_intact));
         let has_sources = intact_count >= group.read_quorum().min(peers.len())
-            && peer_states().count() + home_count >= group.threshold().min(peers.len());
+            && (group.read_quorum() >= group.threshold()
+                || intact_count + home_count >= group.threshold());
         if is_intact(own_state) || has_sources || self.is_group_restore_recorded {
             return true;
         }
@@ -128,10 +136,19 @@ impl RestoreCheck {
         false
     }
 
+    /// Returns how many restored cosigners are a group restore.
+    pub fn get_restore_threshold(&self, group: &Group) -> usize {
+        match self.get_disk_state(group.home) {
+            DiskState::Restored if !self.has_fetched_version => group.read_quorum(),
+            _ => group.threshold(),
+        }
+    }
+
     /// The restore of a single hub is none, even if that hub is the only cosigner.
     fn is_group_restored(&self, group: &Group) -> bool {
         let is_restored = |hub: &HubId| self.get_disk_state(*hub) == DiskState::Restored;
-        group.cosigners.iter().copied().filter(is_restored).count() >= group.threshold()
+        group.cosigners.iter().copied().filter(is_restored).count()
+            >= self.get_restore_threshold(group)
             && group.members().filter(is_restored).count() > 1
     }
 }

@@ -95,11 +95,10 @@ impl Home {
         self.has_had_cold_start = replica.counters().start_number > 0;
         self.is_restore_unreplicated = is_group_restored;
         if is_group_restored {
-            let detail = format!(
-                "at least {} of the hub's cosigners were restored together, so rotations and whole agents \
+            let detail = String::from(
+                "most of the hub's cosigners or of its group were restored together, so rotations and whole agents \
                  may be lost; each agent is withheld until its node proves that it has the rotation \
                  secret, and revoked invitations can be valid again",
-                replica.group.threshold()
             );
             context.raise_alert(AlertKind::ColdStart, None, detail);
         } else if self.has_had_cold_start {

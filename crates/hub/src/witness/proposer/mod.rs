@@ -186,25 +186,30 @@ impl Proposer {
 
     /// Records a group restore once `t` cosigners have reported it, so that no dishonest one can
     /// withhold all notices by itself. A home hub that is catching up again needs those cosigners.
+    /// Returns whether the group restore is recorded.
     pub fn handle_restore_report(
         &mut self,
         context: &mut Context,
         replica: &mut Replica,
         cosigner: HubId,
         requester: Requester,
-    ) {
-        let (true, Role::Home(home)) = (self.is_established(), &mut self.role) else { return };
+        restore_threshold: usize,
+    ) -> bool {
+        let (true, Role::Home(home)) = (self.is_established(), &mut self.role) else {
+            return false;
+        };
         let is_recorded = home.is_restore_unreplicated;
-        let required_count = if is_recorded { 1 } else { replica.group.threshold() };
+        let required_count = if is_recorded { 1 } else { restore_threshold };
         let requesters = home.collect_restore_reports(context, cosigner, requester, required_count);
         if !is_recorded && !requesters.is_empty() {
             self.begin_cold_start(context, replica, true);
             self.handle_counters_merged(context, replica);
         }
-        for requester in requesters {
+        for requester in &requesters {
             let counters = replica.signed_counters().to_vec();
             requester.send_reply(context, GroupReply::GroupRestoreRecorded { counters });
         }
+        !requesters.is_empty()
     }
 
     /// The member has merged the group's counters and policy from a read quorum. The call repeats.

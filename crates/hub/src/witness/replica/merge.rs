@@ -26,7 +26,8 @@ pub(in crate::witness) struct IncomingLog<'a> {
 
 impl Replica {
     /// Merges logs from outside the group. An outcome is `None` if the replica does not hold the
-    /// agent and may not create it, or is over its quota and the agent's reserve.
+    /// agent and may not create it, or is over its quota and the agent's reserve, or the agent is over
+    /// its invitation's share and its own allowance.
     pub fn merge_logs(
         &mut self,
         context: &mut Context,
@@ -35,7 +36,10 @@ impl Replica {
         let mut outcomes = vec![None; logs.len()];
         let is_over_quota = !logs.is_empty() && self.is_over_quota(context);
         let (indexes, logs): (Vec<_>, Vec<_>) = (logs.iter().copied().enumerate())
-            .filter(|(_, log)| !is_over_quota || self.is_within_reserve(&context.io.store, log))
+            .filter(|(_, log)| {
+                (!is_over_quota || self.is_within_reserve(&context.io.store, log))
+                    && self.check_share(context, log)
+            })
             .unzip();
         self.merge_batch(context, &logs, LogSource::Local, |_, _, index, _, outcome| {
             outcomes[indexes[index]] = Some(outcome);

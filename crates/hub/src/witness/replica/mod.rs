@@ -12,6 +12,7 @@ mod migrations;
 mod notices;
 mod records;
 mod registrations;
+mod shares;
 mod updates;
 
 use std::borrow::Cow;
@@ -356,6 +357,7 @@ impl Replica {
         if new_row_count > 0 {
             store.charge_account(&self.account, Quotas::GROUP_ROW_BYTES * u64::from(new_row_count));
         }
+        self.charge_share(store, stored, entry);
         let was_resident = stored.is_some_and(|stored| stored.is_resident_at(self.group.home));
         if was_resident != entry.is_resident_at(self.group.home) {
             self.row.resident_count =

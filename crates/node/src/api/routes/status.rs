@@ -25,12 +25,14 @@ async fn check_liveness() -> &'static str {
     "ok\n"
 }
 
-/// Succeeds while the node is connected to its hub and no agent waits to attach.
+/// Succeeds while the node is connected to its hub and neither an attach nor a stalled disk delays it.
 #[utoipa::path(get, path = "/readyz", security(()), responses((status = OK, body = str)))]
 async fn check_readiness(State(state): State<Arc<ApiState>>) -> Result<&'static str, HttpError> {
     let cause = match state.run_command(IdentityCommand::GetStatus.into()).await? {
         NodeStatus { ready: true, .. } => return Ok("ok\n"),
-        NodeStatus { hub_connected: true, .. } => "agents are waiting to attach",
+        NodeStatus { hub_connected: true, .. } => {
+            "agents are waiting to attach, or the disk has stalled"
+        }
         _ => "the node is not connected to its hub",
     };
     Err(ApiError::new(ErrorCode::Unavailable, cause).into())

@@ -25,7 +25,7 @@ pub use self::rotation::{RotationDraft, RotationRequest};
 use self::secrets::Secrets;
 pub(super) use self::tables::AGENTS;
 use self::tables::{StoredAgent, StoredPhase};
-pub use self::tables::{StoredKeys, delete_expired_keys, read_log, read_stored_keys};
+pub use self::tables::{StoredKeys, delete_expired_keys, has_own_logs, read_log, read_stored_keys};
 use crate::links::Links;
 use crate::{Context, Event};
 

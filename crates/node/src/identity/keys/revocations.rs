@@ -20,6 +20,8 @@ pub struct Revocations {
     /// Whether each revoked secret was revoked in an emergency.
     secrets: HashMap<OwnerTag, bool>,
     successor: Option<OwnerTag>,
+    /// The highest known generation of the newest secret's access key.
+    pub access_generation: u64,
 }
 
 impl Revocations {
@@ -42,7 +44,12 @@ impl Revocations {
                 for &tag in owner_tags {
                     *self.secrets.entry(tag).or_default() |= is_emergency;
                 }
-                self.successor = Some(successor);
+                if self.successor.replace(successor) != Some(successor) {
+                    self.access_generation = 0;
+                }
+            }
+            JournalEntry::RevokedAccessKeys { next_generation } => {
+                self.access_generation = next_generation.max(self.access_generation);
             }
             _ => {}
         }

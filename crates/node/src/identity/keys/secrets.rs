@@ -32,6 +32,10 @@ pub struct Secrets {
     last_changes: HashMap<AgentId, u32>,
     /// The secrets that the journal names.
     recorded_tags: HashSet<OwnerTag>,
+    /// The secrets that precede another in a file of this node.
+    superseded_tags: HashSet<OwnerTag>,
+    /// Set by a supplied secret or a revocation, until the access key has been derived again.
+    pub may_change_access_key: bool,
     pub revocations: Revocations,
     invitations: Vec<Invitation>,
     /// The configured invitation, until the first move records it.
@@ -60,6 +64,8 @@ impl Secrets {
             last_moves: HashMap::default(),
             last_changes: HashMap::default(),
             recorded_tags: HashSet::default(),
+            superseded_tags: HashSet::default(),
+            may_change_access_key: false,
             revocations: Revocations::default(),
             invitations: Vec::new(),
             unrecorded_invitation: None,
@@ -115,6 +121,8 @@ impl Secrets {
     /// A revocation applies to this process at once, even if the write fails.
     pub fn record_entries(&mut self, owner: WriteOwner, entries: Vec<JournalEntry>) {
         entries.iter().for_each(|entry| self.revocations.index_entry(entry));
+        self.may_change_access_key |=
+            entries.iter().any(|entry| matches!(entry, JournalEntry::RevokedAccessKeys { .. }));
         self.writer.join_batch(owner).entries.extend(entries);
     }
 
@@ -203,7 +211,25 @@ impl Secrets {
     pub fn supply_secrets(&mut self, request: RequestId, secrets: Vec<RotationSecret>) {
         if !secrets.is_empty() {
             self.supplied.insert(request, secrets);
+            self.may_change_access_key = true;
         }
+    }
+
+    pub fn has_supplied_secrets(&self) -> bool {
+        !self.supplied.is_empty()
+    }
+
+    /// Returns the tags of [`Self::select_secrets`], and records their order.
+    pub fn index_secrets(&mut self, request: Option<RequestId>) -> Vec<OwnerTag> {
+        let secrets = self.select_secrets(request).unwrap_or_default();
+        let tags: Vec<_> = secrets.iter().map(RotationSecret::derive_owner_tag).collect();
+        self.superseded_tags.extend(tags.iter().filter(|&tag| Some(tag) != tags.last()));
+        tags
+    }
+
+    /// Whether the journal, or the order of a secret file, shows that the secret has a successor.
+    pub fn is_secret_replaced(&self, tag: OwnerTag) -> bool {
+        self.revocations.is_secret_revoked(tag) || self.superseded_tags.contains(&tag)
     }
 
     pub fn get_supplied_secrets(&self, request: RequestId) -> &[RotationSecret] {
@@ -271,6 +297,7 @@ impl Secrets {
                 JournalEntry::DefaultHub(hub) => self.default_hubs.push(hub),
                 JournalEntry::RevokedSecrets { .. }
                 | JournalEntry::RevokedKeys { .. }
+                | JournalEntry::RevokedAccessKeys { .. }
                 | JournalEntry::RevokedUndiscoveredKeys(_) => {}
             }
         }
@@ -284,17 +311,45 @@ impl Keys {
         registered.chain(self.secrets.recorded_tags.iter().copied())
     }
 
-    /// Fails if the secrets that `request` supplied are all unknown to a node that has agents.
+    /// Fails if the secrets that `request` supplied are all unknown to a node that knows any.
     pub fn check_supplied_secrets(&mut self, request: RequestId) -> Result<(), ApiError> {
         let supplied = self.secrets.get_supplied_secrets(request);
         let tags: Vec<_> = supplied.iter().map(RotationSecret::derive_owner_tag).collect();
-        let is_own = tags.is_empty()
-            || self.iter().all(Controller::is_permanently_inactive)
-            || self.list_owner_tags().any(|tag| tags.contains(&tag))
+        if tags.is_empty() {
+            return Ok(());
+        }
+        let exported_tags = self.secrets.storage.load_exported_tags().unwrap_or_default();
+        let is_own = (self.iter().all(Controller::is_permanently_inactive)
+            && exported_tags.is_empty()
+            && self.secrets.recorded_tags.is_empty())
+            || self.list_owner_tags().chain(exported_tags).any(|tag| tags.contains(&tag))
             || (self.secrets.select_secrets(None).unwrap_or_default().iter())
                 .any(|secret| tags.contains(&secret.derive_owner_tag()));
         let message = "the supplied rotation secret cannot rotate any agent of this node, so it is damaged, outdated or another node's";
         if is_own { Ok(()) } else { Err(ApiError::new(ErrorCode::NeedsSecret, message)) }
+    }
+
+    /// Returns the stored or supplied file that ends with the node's current secret, or else nothing.
+    pub fn list_own_secrets(&mut self) -> Vec<RotationSecret> {
+        let mut requests = Vec::from_iter(self.secrets.supplied.keys().copied());
+        requests.retain(|&request| self.check_supplied_secrets(request).is_ok());
+        let mut own_secrets = Vec::new();
+        for source in [None].into_iter().chain(requests.into_iter().map(Some)) {
+            let secrets = self.secrets.select_secrets(source).unwrap_or_default().to_vec();
+            let tags: Vec<_> = secrets.iter().map(RotationSecret::derive_owner_tag).collect();
+            let is_revoked = |tag: &OwnerTag| self.secrets.revocations.is_secret_revoked(*tag);
+            let covers_agents =
+                (self.iter().filter(|controller| !controller.is_permanently_inactive()))
+                    .map(|controller| controller.registration().owner_tag)
+                    .all(|tag| tags.contains(&tag) || is_revoked(&tag));
+            if covers_agents
+                && !tags.last().is_some_and(is_revoked)
+                && secrets.len() > own_secrets.len()
+            {
+                own_secrets = secrets;
+            }
+        }
+        own_secrets
     }
 
     /// Says why the secrets that `request` supplied, or else the stored ones, are damaged, outdated

@@ -69,6 +69,11 @@ pub fn read_stored_keys(store: &Store) -> Vec<StoredKeys> {
     store.scan(&AGENTS, .., usize::MAX).into_iter().map(|(_, (agent, _))| convert(agent)).collect()
 }
 
+/// Whether `store`, which may be a hub's, belongs to a node with agents.
+pub fn has_own_logs(store: &Store) -> bool {
+    !store.scan(&LOGS, .., 1).is_empty()
+}
+
 /// Reads at most `limit` events of an agent of this node, from the sequence number `first` on.
 pub fn read_log(store: &Store, agent: AgentId, first: u32, limit: usize) -> Vec<KeyEvent> {
     (first..=u32::MAX).take(limit).map_while(|number| read_event(store, agent, number)).collect()

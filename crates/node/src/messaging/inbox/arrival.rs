@@ -12,8 +12,8 @@ use super::logged_claims::may_have_lost_claim;
 use super::pruning::{delete_record, may_have_been_skipped, may_have_pruned_first_send};
 use super::send_comparison::{RecordedSend, SendRelation};
 use super::tables::{
-    AcceptedCopy, BODIES, FINISHED, FinishedMessage, InboxKey, InboxMessage, Link, State,
-    StoredBody, read_body,
+    AcceptedCopy, BODIES, FINISHED, FinishedMessage, InboxKey, InboxMessage, LATER_NOTICES, Link,
+    State, StoredBody, delete_body, has_large_body, read_body,
 };
 use super::task_effects::apply_cancellation;
 use super::validity::is_blocked;
@@ -244,8 +244,12 @@ impl Inbox {
         if accepted.content.is_withdrawn {
             return None;
         }
+        let avoids_rewrite = services.store().is_disk_nearly_full() && has_large_body(&message);
+        let keeps_body = avoids_rewrite
+            && read_body(services.store(), &message)
+                .is_some_and(|stored| stored.body == accepted.content.body);
         if !message.is_claimed()
-            && needs_more_space(&message, &accepted.content)
+            && (needs_more_space(&message, &accepted.content) || (avoids_rewrite && !keeps_body))
             && self.exceeds_limit(services, &accepted)
         {
             return Some(build_limit_rejection(&accepted));
@@ -277,11 +281,16 @@ impl Inbox {
             link = message.link;
         }
         if is_replaced {
+            if keeps_body {
+                services.store_mut().put(&LATER_NOTICES, &message.body_number, &body.notice);
+            } else {
+                delete_body(services.store_mut(), &message);
+                services.store_mut().put(&BODIES, &message.body_number, &body);
+            }
             self.accounts.release_message(key, &message.copy);
             message.is_extended |= copy.expires_at > message.copy.expires_at;
             message.copy = copy;
             self.accounts.charge_message(key, &message.copy);
-            services.store_mut().put(&BODIES, &message.body_number, &body);
             // A withheld claim may pass the check now.
             self.consumers.schedule_claimants(key.agent);
         }

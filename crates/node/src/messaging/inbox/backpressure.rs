@@ -1,6 +1,7 @@
 //! Keeps one sender or hub from taking the space of all others.
 
-use zoweave_protocol::{HubId, Name};
+use zoweave_protocol::{HubId, Name, TaskId};
+use zoweave_runtime::store::ReservePurpose;
 
 use super::Inbox;
 use super::accounts::build_finished_account;
@@ -25,6 +26,7 @@ pub(super) struct InboxDemand {
     hub: HubId,
     queue: Option<Name>,
     link: Link,
+    updated_task: Option<TaskId>,
     size_bytes: u64,
 }
 
@@ -35,6 +37,8 @@ impl From<&AcceptedMessage> for InboxDemand {
             hub: sender.home,
             queue: content.queue.clone(),
             link: build_link(header, content),
+            updated_task: (content.task.filter(|part| part.is_update()))
+                .map(|part| part.compute_task_id(header.sender, header.message_id)),
             size_bytes: content.body.size_bytes().into(),
         }
     }
@@ -48,19 +52,31 @@ impl Inbox {
     /// A message that no consumer can reach gets only part of each share, and leaves the rest to others.
     ///
     /// The first message of a stream is exempt while its consumer has nothing else to claim. It is
-    /// soon finished, and may be the predecessor for which the stored messages wait.
+    /// soon finished, and may be the predecessor for which the stored messages wait. Like the update of an
+    /// open task, it may then use the disk's reserve.
     pub(super) fn lacks_capacity(&self, services: &Services, demand: &InboxDemand) -> bool {
-        let InboxDemand { key, hub, ref queue, link, size_bytes } = *demand;
+        let InboxDemand { key, hub, ref queue, link, updated_task, size_bytes } = *demand;
         let (InboxKey { agent, sender, .. }, store) = (key, services.store());
-        if store.check_admission(&build_finished_account(hub, sender), size_bytes).is_err() {
-            return true;
-        }
         let has_consumer = self.consumers.iter_subscribed_queues(agent).any(|other| other == queue);
         let follows_gap = || self.follow_links(services, key, link, &mut None).is_some();
-        if has_consumer
+        let is_exempt = has_consumer
             && link.predecessor.is_none()
-            && self.get_first_ready(agent, queue).is_none()
+            && self.get_first_ready(agent, queue).is_none();
+        let has_waiting_message = || {
+            let queue = (agent, queue.clone());
+            self.accounts.senders.has_messages(&sender)
+                && self.accounts.claims.get_usage(&queue).message_count
+                    < self.accounts.queues.get_usage(&queue).message_count
+        };
+        let uses_reserve = store.can_use_reserve(ReservePurpose::Progress, size_bytes)
+            && (updated_task.is_some_and(|id| services.tasks.get_open_role((agent, id)).is_some())
+                || (is_exempt && has_waiting_message()));
+        if !uses_reserve
+            && store.check_admission(&build_finished_account(hub, sender), size_bytes).is_err()
         {
+            return true;
+        }
+        if is_exempt {
             return false;
         }
         let shares = [
@@ -74,10 +90,11 @@ impl Inbox {
                     services,
                     LIMIT_PERCENT / 4 * (quarters + extra_quarters),
                 ))
-            }) || self
-                .accounts
-                .check_disk_share(store, hub, sender, size_bytes + headroom_bytes)
-                .is_err()
+            }) || (!uses_reserve
+                && self
+                    .accounts
+                    .check_disk_share(store, hub, sender, size_bytes + headroom_bytes)
+                    .is_err())
         };
         exceeds_share(0, store.available_bytes() / 8)
             && (!has_consumer || exceeds_share(1, 0) || follows_gap())

@@ -213,6 +213,7 @@ impl Inbox {
         let position = *message.position.get_or_insert_with(|| self.allocate_position());
         self.set_state(services.store_mut(), key, &mut message, state);
         self.streams.add_unseen_claim(key, &message);
+        self.overdue_settlements.remove_message(key);
         self.acquire_task(services, key, &message, name, lease);
         let version = self.report_claim(services, key, &message);
         let now = services.now().monotonic;

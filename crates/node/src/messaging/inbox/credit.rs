@@ -13,6 +13,7 @@ use zoweave_protocol::wire::relay::{
 };
 use zoweave_protocol::{AgentId, Instant, MessageId};
 use zoweave_runtime::scheduling::{Cost, Job};
+use zoweave_runtime::store::{MAX_SMALL_ITEM_BYTES, ReservePurpose};
 use zoweave_runtime::{LinkId, Timers};
 
 use super::Inbox;
@@ -22,6 +23,7 @@ use super::tables::{FINISHED, InboxKey};
 use crate::messaging::services::Services;
 use crate::messaging::transport::AcceptedMessage;
 use crate::messaging::usage::Usage;
+use crate::pins::is_pinned;
 
 /// Thresholds in percent of a queue's capacity. From this total of all queues on, credit is scarce.
 const SCARCE_CREDIT_PERCENT: u64 = 25;
@@ -64,7 +66,7 @@ enum FullResource {
     /// The stream is also in `full_queues`.
     Queue,
     Disk,
-    /// The message's queue is empty, and other queues have taken the capacity.
+    /// Other queues or other files have taken the capacity.
     Account(Box<InboxDemand>),
 }
 
@@ -78,7 +80,7 @@ impl Inbox {
     /// Checks whether a message of `stream` is worth opening.
     pub fn admit_stream(
         &mut self,
-        services: &Services,
+        services: &mut Services,
         stream: LinkStream,
         id: MessageId,
     ) -> Result<(), Refusal> {
@@ -92,8 +94,12 @@ impl Inbox {
             }
             resuming.swap_remove(&stream);
         }
-        if services.store().is_disk_full() {
+        if self.lacks_disk_space(services, stream.1) {
             self.refuse_stream(services, stream, id, FullResource::Disk);
+        } else if services.store().is_disk_nearly_full()
+            && self.may_await_stream(services, stream.1)
+        {
+            services.pins.permit_reserve(stream.1.sender);
         }
         if self.withheld_credit.refused.contains_key(&stream) {
             Err(Refusal::InboxFull)
@@ -112,12 +118,16 @@ impl Inbox {
         let queue = (accepted.header.recipient, accepted.content.queue.clone());
         if self.exceeds_limit(services, &accepted) && !self.has_record(services, &accepted) {
             let id = accepted.header.message_id;
+            let is_disk_nearly_full = services.store().is_disk_nearly_full();
+            let account = FullResource::Account(Box::new((&accepted).into()));
             if self.has_ready_message(&queue) || self.is_fully_claimed(&queue) {
                 self.withhold_credit(queue.clone(), stream);
-                self.refuse_stream(services, stream, id, FullResource::Queue);
-            } else if self.get_queue_usage(&queue).message_count == 0 {
-                let cause = FullResource::Account(Box::new((&accepted).into()));
+                let cause = if is_disk_nearly_full { account } else { FullResource::Queue };
                 self.refuse_stream(services, stream, id, cause);
+            } else if self.get_queue_usage(&queue).message_count == 0
+                || (is_disk_nearly_full && !self.accounts.senders.has_messages(&stream.1.sender))
+            {
+                self.refuse_stream(services, stream, id, account);
             }
         }
         if self.withheld_credit.refused.contains_key(&stream) {
@@ -188,7 +198,7 @@ impl Inbox {
                 continue;
             };
             let is_still_refused = match &refused.cause {
-                _ if services.store().is_disk_full() => true,
+                _ if self.lacks_disk_space(services, stream.1) => true,
                 _ if refused.refused_at + REFUSAL_TIMEOUT <= now => false,
                 FullResource::Queue => true,
                 FullResource::Disk => false,
@@ -200,6 +210,21 @@ impl Inbox {
                 granted_streams.push(stream);
             }
         }
+    }
+
+    /// A full disk still opens the messages without which accepted work may never finish.
+    fn lacks_disk_space(&self, services: &Services, stream: StreamId) -> bool {
+        let store = services.store();
+        store.is_disk_full()
+            && !(store.can_use_reserve(ReservePurpose::Completion, MAX_SMALL_ITEM_BYTES)
+                && self.may_await_stream(services, stream))
+    }
+
+    /// Whether `stream` may have a new copy of a stored message, its predecessor, or an open task's update.
+    fn may_await_stream(&self, services: &Services, stream: StreamId) -> bool {
+        self.accounts.senders.has_messages(&stream.sender)
+            || (has_open_task(services, stream.recipient)
+                && is_pinned(services.store(), stream.sender))
     }
 
     /// A queue without a consumer keeps its credit up to the inbox's limits.

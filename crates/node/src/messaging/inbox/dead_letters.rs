@@ -16,8 +16,8 @@ use super::accounts::build_finished_account;
 use super::offers::build_received_message;
 use super::sender_checks::{SenderStatus, check_sender};
 use super::tables::{
-    BODIES, DEAD_LETTER_EXPIRY, DEAD_LETTERS, DeadLetterKey, InboxKey, InboxMessage, State,
-    StoredBody, StoredDeadLetter, UNCHECKED_RETRIES, read_body,
+    DEAD_LETTER_EXPIRY, DEAD_LETTERS, DeadLetterKey, InboxKey, InboxMessage, State, StoredBody,
+    StoredDeadLetter, UNCHECKED_RETRIES, delete_body, read_body,
 };
 use crate::messaging::services::Services;
 
@@ -221,7 +221,7 @@ fn find_dead_letter(
 
 fn delete_dead_letter(store: &mut Store, key: DeadLetterKey, dead_letter: &StoredDeadLetter) {
     remove_dead_letter(store, key, dead_letter);
-    store.delete(&BODIES, &dead_letter.message.body_number);
+    delete_body(store, &dead_letter.message);
 }
 
 /// Keeps the body.

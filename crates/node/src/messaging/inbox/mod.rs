@@ -52,9 +52,9 @@ use self::credit::WithheldCredit;
 use self::logged_claims::ClaimCollections;
 use self::mailbox_barriers::MailboxBarriers;
 use self::order::Gaps;
-pub(super) use self::send_comparison::{derive_legacy_send_id, find_answered_expiry};
+pub(super) use self::send_comparison::{derive_legacy_send_id, find_answered_expiry, is_claimed};
 use self::sender_checks::PendingChecks;
-use self::settle::Settlements;
+use self::settle::{OverdueSettlements, Settlements};
 use self::streams::Streams;
 pub(super) use self::tables::TaskStream;
 use self::tables::{
@@ -94,6 +94,7 @@ pub(super) struct Inbox {
     retried_messages: BTreeSet<InboxKey>,
     consumers: Consumers,
     settlements: Settlements,
+    overdue_settlements: OverdueSettlements,
     next_body_number: u64,
     /// The counter for positions, ordinals and turns.
     next_position: u64,
@@ -134,6 +135,7 @@ impl Inbox {
             retried_messages: BTreeSet::new(),
             consumers: Consumers::default(),
             settlements: Settlements::default(),
+            overdue_settlements: OverdueSettlements::default(),
             next_body_number,
             next_position: 0,
             pruned_until: store.get(&PRUNED_UNTIL, &()).unwrap_or_default(),

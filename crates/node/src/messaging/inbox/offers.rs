@@ -114,7 +114,10 @@ impl Inbox {
                 });
             let ordinal = message.ordinal.unwrap_or(u64::MAX);
             let blocking_key = self.streams.find_blocking_message(services.store(), key, &message);
-            if !may_overtake && (blocking_key.is_some() || omitted.has_earlier_offer(key, ordinal))
+            // A claim that is withheld below must not occupy a slot, or block the sender's next key.
+            if !may_overtake
+                && (blocking_key.is_some() || omitted.has_earlier_offer(key, ordinal))
+                && (offer.unseen_version.is_some() || !is_sender_refused(services, key, &message))
             {
                 blocking_keys.extend(blocking_key.filter(|_| has_slot));
                 consumer.release_at = release_at;
@@ -246,6 +249,11 @@ impl Inbox {
         served_agents.into_iter().for_each(|agent| self.consumers.schedule_claimants(agent));
         (messages, has_changed_claims || omits_large_offer)
     }
+}
+
+fn is_sender_refused(services: &mut Services, key: InboxKey, message: &InboxMessage) -> bool {
+    let status = check_sender(services, key, message);
+    matches!(status, SenderStatus::Blocked | SenderStatus::Rejected(_))
 }
 
 fn has_failed_task(services: &Services, key: InboxKey, message: &InboxMessage) -> bool {

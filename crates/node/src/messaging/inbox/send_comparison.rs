@@ -123,6 +123,12 @@ pub fn find_answered_expiry(
     }
 }
 
+pub fn is_claimed(store: &Store, agent: AgentId, sender: AgentId, id: MessageId) -> bool {
+    store
+        .get(&UNFINISHED, &InboxKey { agent, sender, id })
+        .is_some_and(|message| message.is_claimed())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

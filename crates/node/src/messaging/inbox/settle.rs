@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use zoweave_client::types::limits::MAX_REDELIVER_DELAY_MS;
 use zoweave_client::types::{SettleRequest, SettleStatus, Settlement};
-use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::collections::{Cache, HashMap};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::{AgentId, FailureReason, Name, SendId, StateVersion};
 use zoweave_runtime::RequestId;
@@ -16,14 +16,39 @@ use zoweave_runtime::scheduling::{Backoff, Waiters};
 
 use super::tables::{FINISHED, InboxKey, InboxMessage, State};
 use super::{Inbox, queue_outcome};
+use crate::identity::Agent;
 use crate::messaging::services::Services;
 use crate::messaging::tasks::record_attempt;
 
 /// How long a call waits for the hub. It covers a rotation or a quick restart of the hub.
 pub(super) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// The items of several of the largest calls, at about 200 bytes each.
+const OVERDUE_SETTLEMENT_CAPACITY: usize = 65_536;
 
 /// The open calls, by the agents of their messages.
 pub(super) type Settlements = Waiters<AgentId, SettlementCall>;
+
+/// The applied items of the calls that timed out, until their messages are claimed again. A repetition
+/// waits for the same version, so it succeeds however long a confirmation takes.
+pub(super) struct OverdueSettlements(Cache<InboxKey, OverdueSettlement>);
+
+struct OverdueSettlement {
+    call: (Name, Settlement, Option<SendId>),
+    status: SettleStatus,
+    version: StateVersion,
+}
+
+impl Default for OverdueSettlements {
+    fn default() -> Self {
+        Self(Cache::new(OVERDUE_SETTLEMENT_CAPACITY))
+    }
+}
+
+impl OverdueSettlements {
+    pub fn remove_message(&mut self, key: InboxKey) {
+        self.0.remove(&key);
+    }
+}
 
 pub(super) struct SettlementCall {
     consumer: Name,
@@ -35,15 +60,42 @@ pub(super) struct SettlementCall {
 /// The messages of one call that belong to one agent.
 #[derive(Default)]
 struct CallPart {
-    /// Each message's index in the call, its key, and the status to report after the confirmation.
-    items: Vec<(usize, (InboxKey, Option<SendId>), SettleStatus)>,
+    items: Vec<CallItem>,
     /// Absent until the agent is attached and the part is applied.
+    version: Option<StateVersion>,
+}
+
+struct CallItem {
+    index: usize,
+    key: (InboxKey, Option<SendId>),
+    /// It is reported once `version` is confirmed.
+    status: SettleStatus,
+    /// Absent if it is that of the whole part.
     version: Option<StateVersion>,
 }
 
 impl Inbox {
     pub(super) fn answer_timed_out_settlements(&mut self, services: &mut Services) {
-        while let Some((request, call)) = self.settlements.pop_due(services.now().monotonic) {
+        while let Some((request, mut call)) = self.settlements.pop_due(services.now().monotonic) {
+            for (agent, part) in call.unconfirmed_parts {
+                let confirmed_version =
+                    services.identity.get_agent(agent).map(Agent::confirmed_version);
+                for CallItem { index, key: (key, send_id), status, version } in part.items {
+                    let Some(version) = version.or(part.version) else { continue };
+                    let is_claimed_again = |message: InboxMessage| matches!(message.state, State::Claimed { consumer, .. } if consumer == call.consumer);
+                    if Some(version) <= confirmed_version {
+                        call.statuses[index] = status;
+                    } else if !self
+                        .get_unfinished(services.store(), key)
+                        .is_some_and(is_claimed_again)
+                    {
+                        let call = (call.consumer.clone(), call.settlement, send_id);
+                        self.overdue_settlements
+                            .0
+                            .insert(key, OverdueSettlement { call, status, version });
+                    }
+                }
+            }
             self.consumers.close_settlement(&call.consumer);
             services.context.io.reply(request, call.statuses.into());
         }
@@ -76,11 +128,12 @@ impl Inbox {
             {
                 statuses[index] = SettleStatus::Unconfirmed;
                 let key = (InboxKey { agent, sender: key.sender, id: key.id }, key.send_id);
-                unconfirmed_parts.entry(agent).or_default().items.push((
+                unconfirmed_parts.entry(agent).or_default().items.push(CallItem {
                     index,
                     key,
-                    statuses[index],
-                ));
+                    status: statuses[index],
+                    version: None,
+                });
             }
         }
         if !statuses.contains(&SettleStatus::Unconfirmed) {
@@ -115,15 +168,22 @@ impl Inbox {
         let mut part = call.unconfirmed_parts.swap_remove(&agent)?;
         if part.version.is_none() {
             let (consumer, settlement) = (call.consumer.clone(), call.settlement);
-            for (_, key, status) in &mut part.items {
-                *status = self.settle_message(services, *key, &consumer, settlement);
+            for item in &mut part.items {
+                item.status = self.settle_message(services, item.key, &consumer, settlement);
+                if let Some(earlier) = self.overdue_settlements.0.get(&item.key.0)
+                    && earlier.call == (consumer.clone(), settlement, item.key.1)
+                {
+                    (item.status, item.version) = (earlier.status, Some(earlier.version));
+                }
             }
             let consumer = self.consumers.get(&consumer);
-            part.version = Some(if consumer.is_some_and(|consumer| consumer.is_pipelined) {
-                services.identity.request_deferred_confirmation(services.context, agent)
+            part.version = if part.items.iter().all(|item| item.version.is_some()) {
+                part.items.iter().filter_map(|item| item.version).max()
+            } else if consumer.is_some_and(|consumer| consumer.is_pipelined) {
+                Some(services.identity.request_deferred_confirmation(services.context, agent))
             } else {
-                services.identity.request_confirmation(services.context, agent)
-            });
+                Some(services.identity.request_confirmation(services.context, agent))
+            };
         }
         let call = self.settlements.get_mut(request)?;
         let skips_confirmation = mutation::is_removed(Rule::ConsumerKeepsIdUntilConfirmed);
@@ -133,7 +193,7 @@ impl Inbox {
             call.unconfirmed_parts.insert(agent, part);
             return None;
         }
-        part.items.into_iter().for_each(|(index, _, status)| call.statuses[index] = status);
+        part.items.into_iter().for_each(|item| call.statuses[item.index] = item.status);
         if call.unconfirmed_parts.is_empty() {
             let call = self.settlements.remove(request)?;
             self.consumers.close_settlement(&call.consumer);
@@ -233,6 +293,7 @@ impl Inbox {
         if let Some((consumer, position)) = self.consumers.get_mut(name).zip(message.position) {
             consumer.record_settlement(position, services.now().monotonic);
         }
+        self.overdue_settlements.remove_message(key);
         match settlement {
             Settlement::Acknowledge => self.acknowledge_message(services, key, message),
             Settlement::Release => {

@@ -11,7 +11,7 @@ use zoweave_protocol::{
     AgentId, Failure, FailureReason, HubId, MessageId, Name, SendId, TaskId, TaskState, Timestamp,
     Tip,
 };
-use zoweave_runtime::store::{Key, StoreError};
+use zoweave_runtime::store::{Key, MAX_SMALL_ITEM_BYTES, StoreError};
 use zoweave_runtime::{Store, Table};
 
 use super::send_comparison::RecordedSend;
@@ -22,6 +22,8 @@ pub(super) const UNFINISHED: Table<InboxKey, InboxMessage> =
     Table::new(table_ids::INBOX_UNFINISHED);
 /// The bodies of unfinished messages, dead letters and task results, by [`InboxMessage::body_number`].
 pub(super) const BODIES: Table<u64, StoredBody> = Table::new(table_ids::INBOX_BODIES);
+/// Replaces the notice of a large row of [`BODIES`], which a full disk cannot write again.
+pub(super) const LATER_NOTICES: Table<u64, Bytes> = Table::new(table_ids::INBOX_LATER_NOTICES);
 /// The deduplication records.
 pub(super) const FINISHED: Table<InboxKey, FinishedMessage> = Table::new(table_ids::INBOX_FINISHED);
 /// Like all expiry indexes of the inbox, it is in run time.
@@ -330,6 +332,22 @@ pub(super) fn try_read_body(
 ) -> Result<Option<StoredBody>, StoreError> {
     match store.get_deferred(&BODIES, &message.body_number).map(|value| value.load()).transpose() {
         Err(StoreError::Corrupt { .. }) => Ok(None),
+        Ok(Some(StoredBody { notice, body })) if has_large_body(message) => {
+            let notice = store.get(&LATER_NOTICES, &message.body_number).unwrap_or(notice);
+            Ok(Some(StoredBody { notice, body }))
+        }
         result => result,
     }
+}
+
+pub(super) fn delete_body(store: &mut Store, message: &InboxMessage) {
+    store.delete(&BODIES, &message.body_number);
+    if has_large_body(message) {
+        store.delete(&LATER_NOTICES, &message.body_number);
+    }
+}
+
+/// Only then can the message have a row in [`LATER_NOTICES`].
+pub(super) fn has_large_body(message: &InboxMessage) -> bool {
+    u64::from(message.copy.size_bytes) > MAX_SMALL_ITEM_BYTES
 }

@@ -11,8 +11,8 @@ use super::Inbox;
 use super::accounts::{build_results_account, exceeds_results_quota};
 use super::offers::build_received_message;
 use super::tables::{
-    BODIES, DEAD_LETTERS, InboxKey, InboxMessage, ResultKey, TASK_RESULT_EXPIRY, TASK_RESULTS,
-    TaskStream, try_read_body,
+    DEAD_LETTERS, InboxKey, InboxMessage, ResultKey, TASK_RESULT_EXPIRY, TASK_RESULTS, TaskStream,
+    delete_body, try_read_body,
 };
 use crate::messaging::services::Services;
 use crate::messaging::tasks::{self, Task, TaskKey};
@@ -57,7 +57,7 @@ impl Inbox {
             services.tasks.get_last_message(services.store(), key.agent, *task) == Some(key.id)
         });
         let Some(task) = task else {
-            return services.store_mut().delete(&BODIES, &message.body_number);
+            return delete_body(services.store_mut(), &message);
         };
         let io = &mut services.context.io;
         let deadline = io.clock.compute_retention_deadline(task.deadline + tasks::RETENTION);
@@ -112,6 +112,6 @@ fn delete_result(store: &mut Store, key: ResultKey) {
         store.release_account(&build_results_account(), message.copy.size_bytes.into());
         store.delete(&TASK_RESULTS, &key);
         store.delete(&TASK_RESULT_EXPIRY, &(deadline, key));
-        store.delete(&BODIES, &message.body_number);
+        delete_body(store, &message);
     }
 }

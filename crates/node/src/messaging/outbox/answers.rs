@@ -4,7 +4,7 @@
 use zoweave_protocol::content::{Disposition, RECEIPT_EXPIRY_EXTENSION, ReceiptContent};
 use zoweave_protocol::receipt_token::ReceiptToken;
 use zoweave_protocol::wire::relay::{Credit, Location, ProbePurpose, Refusal, TransferAnswer};
-use zoweave_protocol::{EnvelopeHeader, EnvelopeKey, Failure, FailureReason};
+use zoweave_protocol::{EnvelopeHeader, EnvelopeKey, Failure, FailureReason, Name};
 use zoweave_runtime::store::StoreError;
 
 use super::Outbox;
@@ -106,17 +106,18 @@ impl Outbox {
         &mut self,
         services: &mut Services,
         key: EnvelopeKey,
+        queue: Option<Name>,
         answer: TransferAnswer,
     ) {
         let is_accepted = matches!(answer, TransferAnswer::Accepted(_));
         self.withdrawals.record_answer((key.sender, key.message_id), is_accepted);
         match answer {
             TransferAnswer::Accepted(credit) => {
-                let (now, recipient) = (services.now().monotonic, key.recipient);
-                let count_pending = || self.accounts.recipients.get_usage(&recipient).message_count;
+                let (now, queue) = (services.now().monotonic, (key.recipient, queue));
+                let count_pending = || self.streams.count_pending(&queue);
                 self.congestion.handle_answer(
                     now,
-                    recipient,
+                    &queue,
                     credit != Credit::Available,
                     count_pending,
                 );

@@ -1,15 +1,16 @@
-//! Slows the application down for the recipients whose path is congested.
+//! Slows the application down for the recipients' queues whose path is congested.
 //!
-//! A hop reports congestion in its answer to a transfer. The recipient then gets a window of pending
+//! A hop reports congestion in its answer to a transfer. The queue then gets a window of pending
 //! messages, which shrinks with each such answer and grows with each other one. The excess stays
 //! with the application, where it costs no write. Transmission is not limited, so a window can delay
-//! neither an accepted message nor another recipient.
+//! neither an accepted message nor another queue.
 
 use std::time::Duration;
 
+use zoweave_protocol::Instant;
 use zoweave_protocol::collections::HashMap;
-use zoweave_protocol::{AgentId, Instant};
 
+use super::stream::QueueKey;
 use crate::messaging::usage::Usage;
 
 /// What one answer adds or removes. A window thus changes by at most a quarter per round trip.
@@ -19,16 +20,16 @@ const WINDOW_STEP: f64 = 0.25;
 const WINDOW_LIFETIME: Duration = Duration::from_secs(5);
 /// Windows apply only this long after the last report for any recipient, and after the last progress.
 const ENFORCEMENT_TIME: Duration = Duration::from_secs(1);
-/// It is progress if the recipients with a window finish this much per [`PROGRESS_INTERVAL`].
+/// It is progress if the queues with a window finish this much per [`PROGRESS_INTERVAL`].
 /// Slower traffic is cheap to queue, and a refused application would wait for long.
 const MIN_PROGRESS: Usage = Usage { message_count: 512, byte_count: 16 << 20 };
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct CongestionControl {
-    windows: HashMap<AgentId, Window>,
+    windows: HashMap<QueueKey, Window>,
     next_sweep_at: Instant,
-    /// What the recipients with a window have finished in the current interval.
+    /// What the queues with a window have finished in the current interval.
     progress: Usage,
     interval_ends_at: Instant,
     progressing_until: Instant,
@@ -42,20 +43,20 @@ struct Window {
 }
 
 impl CongestionControl {
-    /// Returns how many messages are pending for `recipient`, if it may get no further one now.
-    pub fn find_full_window(&self, now: Instant, recipient: AgentId) -> Option<u64> {
-        let window = self.windows.get(&recipient)?;
+    /// Returns how many messages are pending for `queue`, if it may get no further one now.
+    pub fn find_full_window(&self, now: Instant, queue: &QueueKey) -> Option<u64> {
+        let window = self.windows.get(queue)?;
         let is_full = window.pending_count as f64 >= window.max_pending_count;
         let enforced_until =
             window.expires_at.min(self.progressing_until).min(self.congested_until);
         (is_full && now < enforced_until).then_some(window.pending_count)
     }
 
-    /// Handles a successful answer to a message for `recipient`.
+    /// Handles a successful answer to a message for `queue`.
     pub fn handle_answer(
         &mut self,
         now: Instant,
-        recipient: AgentId,
+        queue: &QueueKey,
         is_congested: bool,
         count_pending: impl FnOnce() -> u64,
     ) {
@@ -64,7 +65,7 @@ impl CongestionControl {
             self.windows.retain(|_, window| now < window.expires_at);
         }
         if is_congested {
-            let window = self.windows.entry(recipient).or_insert_with(|| Window {
+            let window = self.windows.entry(queue.clone()).or_insert_with(|| Window {
                 pending_count: count_pending(),
                 max_pending_count: f64::INFINITY,
                 expires_at: now,
@@ -73,19 +74,19 @@ impl CongestionControl {
             window.max_pending_count = (used_count - WINDOW_STEP).max(1.0);
             window.expires_at = now + WINDOW_LIFETIME;
             self.congested_until = now + ENFORCEMENT_TIME;
-        } else if let Some(window) = self.windows.get_mut(&recipient) {
+        } else if let Some(window) = self.windows.get_mut(queue) {
             window.max_pending_count += WINDOW_STEP;
         }
     }
 
-    pub fn add_message(&mut self, recipient: AgentId) {
-        if let Some(window) = self.windows.get_mut(&recipient) {
+    pub fn add_message(&mut self, queue: &QueueKey) {
+        if let Some(window) = self.windows.get_mut(queue) {
             window.pending_count += 1;
         }
     }
 
-    pub fn finish_message(&mut self, now: Instant, recipient: AgentId, size_bytes: u32) {
-        let Some(window) = self.windows.get_mut(&recipient) else { return };
+    pub fn finish_message(&mut self, now: Instant, queue: &QueueKey, size_bytes: u32) {
+        let Some(window) = self.windows.get_mut(queue) else { return };
         window.pending_count -= 1;
         if self.interval_ends_at <= now {
             (self.progress, self.interval_ends_at) = (Usage::default(), now + PROGRESS_INTERVAL);
@@ -99,9 +100,11 @@ impl CongestionControl {
 
 #[cfg(test)]
 mod tests {
+    use zoweave_protocol::AgentId;
+
     use super::*;
 
-    const RECIPIENT: AgentId = AgentId::MIN;
+    const RECIPIENT: &QueueKey = &(AgentId::MIN, None);
 
     /// Keeps 100 messages pending for a congested recipient, which finishes one per `interval`.
     fn run_congested_recipient(interval: Duration) -> (CongestionControl, Instant) {
@@ -119,7 +122,7 @@ mod tests {
     fn window_limits_only_its_recipient_and_expires() {
         let (control, now) = run_congested_recipient(Duration::from_micros(100));
         assert_eq!(control.find_full_window(now, RECIPIENT), Some(100));
-        assert_eq!(control.find_full_window(now, AgentId::MAX), None);
+        assert_eq!(control.find_full_window(now, &(AgentId::MAX, None)), None);
         assert_eq!(control.find_full_window(now + ENFORCEMENT_TIME, RECIPIENT), None);
     }
 

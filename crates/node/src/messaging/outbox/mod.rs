@@ -249,7 +249,11 @@ impl Outbox {
         self.canceled_messages.swap_remove(&key);
         self.accounts.remove_message(message.recipient, message.size_bytes);
         let now = services.now();
-        self.congestion.finish_message(now.monotonic, message.recipient, message.size_bytes);
+        self.congestion.finish_message(
+            now.monotonic,
+            &stream_key.to_queue_key(),
+            message.size_bytes,
+        );
 
         let result = if self.is_cut_off(message) { Err(EXPIRED) } else { result };
         let finished = message.to_finished(key, result, services.expiry_time());

@@ -30,6 +30,15 @@ pub(super) struct StreamKey {
     pub queue: Option<Name>,
 }
 
+/// A recipient, and one of its queues.
+pub(super) type QueueKey = (AgentId, Option<Name>);
+
+impl StreamKey {
+    pub fn to_queue_key(&self) -> QueueKey {
+        (self.recipient, self.queue.clone())
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Stream {
     pub head: Option<MessageId>,
@@ -337,6 +346,11 @@ impl Streams {
         let first = StreamKey { agent, recipient: AgentId::MIN, queue: None };
         let keys = self.by_key.range(first..).map(|(key, _)| key);
         keys.take_while(|key| key.agent == agent).cloned().collect()
+    }
+
+    pub fn count_pending(&self, (recipient, queue): &QueueKey) -> u64 {
+        let keys = self.list_to_recipient(*recipient).into_iter().filter(|key| key.queue == *queue);
+        keys.map(|key| self.by_key[&key].usage.message_count).sum()
     }
 
     pub fn list_to_recipient(&self, recipient: AgentId) -> Vec<StreamKey> {

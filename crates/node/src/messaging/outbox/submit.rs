@@ -9,6 +9,8 @@ use zoweave_protocol::wire::Lane;
 use zoweave_protocol::{
     AgentId, Digest, Failure, FailureReason, HubId, MessageId, Name, SendId, Timestamp, codec,
 };
+use zoweave_runtime::Store;
+use zoweave_runtime::store::{AdmissionError, ReservePurpose};
 
 use super::Outbox;
 use super::accounts::{OUTBOX_QUOTA, build_outcome_account};
@@ -16,7 +18,7 @@ use super::clock_correction::may_hubs_refuse;
 use super::expiration::{MIN_OUTCOME_RETENTION, MessageRecord, delete_outcome};
 use super::stream::StreamKey;
 use super::tables::{BODIES, FINISHED, FinishedMessage, PendingMessage};
-use crate::messaging::inbox::find_answered_expiry;
+use crate::messaging::inbox::{find_answered_expiry, is_claimed};
 use crate::messaging::services::Services;
 use crate::messaging::usage::Usage;
 use crate::{Context, contacts};
@@ -49,6 +51,18 @@ pub struct Submission {
 }
 
 impl Submission {
+    /// Returns `None` for new work: anything but a task's update or the reply to a claimed message.
+    fn find_reserve_purpose(&self, store: &Store) -> Option<ReservePurpose> {
+        match self.task {
+            Some(part) if part.state().is_some_and(|state| state.is_terminal()) => {
+                Some(ReservePurpose::Completion)
+            }
+            Some(part) => part.is_update().then_some(ReservePurpose::Progress),
+            None => is_claimed(store, self.agent, self.recipient, self.body.reply_to?)
+                .then_some(ReservePurpose::Completion),
+        }
+    }
+
     fn compute_digest(&self) -> Option<ContentDigest> {
         let task = self.task.map(|part| (part.compute_task_id(self.agent, self.id), part.state()));
         self.has_idempotency_key.then(|| {
@@ -228,7 +242,7 @@ impl Outbox {
         }
         let stream_key = StreamKey { agent, recipient, queue: submission.queue.clone() };
         let size_bytes = submission.body.size_bytes();
-        if let Err(reason) = self.check_capacity(services, &stream_key, size_bytes) {
+        if let Err(reason) = self.check_capacity(services, &stream_key, &submission) {
             self.refusing_streams.insert(stream_key, reason.clone());
             return Err(ApiError::new(ErrorCode::Backpressure, reason));
         }
@@ -273,7 +287,7 @@ impl Outbox {
         }
         self.next_position += 1;
         self.accounts.add_message(recipient, message.size_bytes);
-        self.congestion.add_message(recipient);
+        self.congestion.add_message(&stream_key.to_queue_key());
         let store = services.store_mut();
         store.put(&BODIES, &message.position, &submission.body);
         self.expiry.insert_urgent(store, message.deadline().wall, (agent, id));
@@ -287,7 +301,7 @@ impl Outbox {
         &self,
         services: &Services,
         key: &StreamKey,
-        size_bytes: u32,
+        submission: &Submission,
     ) -> Result<(), String> {
         let stream = self.streams.get(key);
         let usage = stream.map(|stream| stream.usage).unwrap_or_default();
@@ -299,16 +313,22 @@ impl Outbox {
         let is_backlogged = self.streams.count_scheduled(lane) >= MAX_SATURATED_STREAM_COUNT
             || (awaited_lane.is_some() && usage.has_reached(MAX_SATURATED_STREAM_USAGE));
 
-        let store = services.store();
+        let (store, size_bytes) = (services.store(), submission.body.size_bytes());
+        let uses_reserve = store.is_disk_nearly_full()
+            && (submission.find_reserve_purpose(store))
+                .is_some_and(|purpose| store.can_use_reserve(purpose, size_bytes.into()));
         let admission = self
             .accounts
             .check_admission(store, OUTBOX_QUOTA, recipient, usage, size_bytes)
             .and_then(|()| store.check_admission(&build_outcome_account(), 0));
+        let admission_error = admission
+            .err()
+            .filter(|error| !uses_reserve || matches!(error, AdmissionError::QuotaExceeded { .. }));
         if let Some(reason) = self.refusing_streams.get(key) {
             Err(reason.clone())
-        } else if services.store().is_disk_full() {
+        } else if store.is_disk_full() && !uses_reserve {
             Err("the node's disk is full".into())
-        } else if let Err(error) = admission {
+        } else if let Some(error) = admission_error {
             Err(format!("the node cannot store a message for recipient {recipient}: {error}"))
         } else if stream.is_none() && self.streams.len() >= MAX_STREAM_COUNT {
             Err(format!(
@@ -316,7 +336,7 @@ impl Outbox {
             ))
         } else if is_saturated && is_backlogged {
             Err("messages are sent faster than the home hub takes them".into())
-        } else if let Some(count) = self.congestion.find_full_window(now, recipient) {
+        } else if let Some(count) = self.congestion.find_full_window(now, &key.to_queue_key()) {
             Err(format!(
                 "messages are sent faster than recipient {recipient} takes them; {count} are pending"
             ))

@@ -225,6 +225,7 @@ pub fn transmit_receipts(services: &mut Services, transmitter: &mut Transmitter)
             link: attached.link,
             lane: Lane::Bulk,
             key: EnvelopeKey { sender: agent, recipient, message_id, kind: EnvelopeKind::Receipt },
+            queue: None,
             queue_tag: 0,
             peer,
             expires_at,

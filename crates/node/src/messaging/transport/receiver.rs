@@ -460,7 +460,7 @@ fn is_attached_on(services: &Services, agent: AgentId, link: LinkId) -> bool {
 }
 
 fn check_recipient(
-    services: &Services,
+    services: &mut Services,
     inbox: &mut Inbox,
     arrival: &Arrival,
 ) -> Result<(), Refusal> {

@@ -37,6 +37,7 @@ pub struct Transmission {
     pub link: LinkId,
     pub lane: Lane,
     pub key: EnvelopeKey,
+    pub queue: Option<Name>,
     pub queue_tag: QueueTag,
     pub peer: Peer,
     pub expires_at: Timestamp,
@@ -57,7 +58,7 @@ pub struct SentProbe {
 
 /// What the hub has not answered.
 pub enum InFlight {
-    Message(EnvelopeKey),
+    Message(EnvelopeKey, Option<Name>),
     Receipt(Box<Receipt>),
     Probe(Box<SentProbe>),
 }
@@ -111,8 +112,10 @@ impl Transmitter {
     ) {
         let Transmission { link, lane, key, receipt, .. } = transmission;
         services.identity.advance_version(services.context, key.sender);
-        let in_flight =
-            receipt.map_or(InFlight::Message(key), |receipt| InFlight::Receipt(Box::new(receipt)));
+        let in_flight = receipt
+            .map_or(InFlight::Message(key, transmission.queue.clone()), |receipt| {
+                InFlight::Receipt(Box::new(receipt))
+            });
         let size_bytes = plaintext.size_bytes() + MAX_OVERHEAD_BYTES;
         let tag =
             self.reserve_tag(services.now().monotonic, (link, lane), key, size_bytes, in_flight);
@@ -144,7 +147,7 @@ impl Transmitter {
         size_bytes: usize,
         in_flight: InFlight,
     ) -> u64 {
-        if let InFlight::Message(_) = in_flight {
+        if let InFlight::Message(..) = in_flight {
             *self.unanswered_messages.entry((key.sender, key.message_id)).or_default() += 1;
         }
         self.total_bytes[lane] += size_bytes;
@@ -154,7 +157,7 @@ impl Transmitter {
 
     fn release_entry(&mut self, entry: &Unanswered<InFlight>) {
         self.total_bytes[entry.lane] -= entry.size_bytes;
-        if let InFlight::Message(key) = entry.state
+        if let InFlight::Message(key, _) = entry.state
             && let Entry::Occupied(mut count) =
                 self.unanswered_messages.entry((key.sender, key.message_id))
         {

@@ -4,6 +4,7 @@
 //! that drops the row, whose output can be as large as the blocks of all runs.
 
 use crate::monitoring::DiskSpace;
+use crate::store::Reserve;
 
 /// For the log and the checkpoints of admitted work, and for moving the values of one segment.
 const MAX_FIXED_RESERVE_BYTES: u64 = 64 << 20;
@@ -34,10 +35,12 @@ impl DiskSpace {
 }
 
 impl PendingWrites {
-    pub fn compute_available_bytes(&self, space: DiskSpace) -> u64 {
+    pub fn compute_reserve(&self, space: DiskSpace) -> Reserve {
         // A memtable is written by its checkpoint, and then by a merge.
         let segment_bytes = 2 * self.memtable_bytes + self.block_bytes;
         let unwritten_bytes = segment_bytes.saturating_sub(self.unlisted_bytes);
-        space.subtract_fixed_reserve().saturating_sub(self.unsynced_log_bytes + unwritten_bytes)
+        let free_bytes =
+            space.available_bytes.saturating_sub(self.unsynced_log_bytes + unwritten_bytes);
+        Reserve { size_bytes: space.compute_fixed_reserve(), free_bytes }
     }
 }

@@ -16,7 +16,7 @@ use super::space::PendingWrites;
 use super::tasks::{Executor, LogRequest, SharedState, StoreTask, TaskKind, WriterStatus};
 use super::tree::Tree;
 use super::tree_reader::TreeReader;
-use crate::store::{Batch, CommitNumber, Store, StoreError, Write};
+use crate::store::{Batch, CommitNumber, Reserve, Store, StoreError, Write};
 
 /// A generation ends when its rows take this much memory.
 const MAX_MEMTABLE_BYTES: usize = 16 << 20;
@@ -52,6 +52,7 @@ pub struct Writer {
     handled_release_count: Option<u64>,
     /// Whether the store could grow by at most a quarter, at the last measurement.
     is_space_scarce: bool,
+    reserve: Reserve,
     executor: Box<dyn Executor>,
 }
 
@@ -89,10 +90,12 @@ impl Writer {
             checkpoint_generation: tree.generation,
             handled_release_count: None,
             is_space_scarce: false,
+            reserve: Reserve::EXHAUSTED,
             executor: Box::new(executor),
         };
         let mut store = Store::new(Reader::new(layers));
         store.set_available_bytes(writer.measure_available_bytes());
+        store.set_reserve(writer.reserve());
         writer.start_due_tasks();
         Ok((store, writer))
     }
@@ -165,13 +168,19 @@ impl Writer {
             block_bytes: layers.runs.tree.runs.iter().map(|(_, run)| run.block_bytes).sum(),
             unlisted_bytes: directory.unlisted_bytes.load(Ordering::Relaxed),
         };
-        let available_bytes = pending_writes.compute_available_bytes(directory.measure_space());
+        self.reserve = pending_writes.compute_reserve(directory.measure_space());
+        let available_bytes = self.reserve.free_bytes.saturating_sub(self.reserve.size_bytes);
         let segment_bytes: u64 = layers.runs.tree.segments.values().map(|file| file.length).sum();
         let is_scarce = available_bytes <= (segment_bytes + pending_writes.memtable_bytes) / 4;
         if !std::mem::replace(&mut self.is_space_scarce, is_scarce) && is_scarce {
             self.handled_release_count = None;
         }
         available_bytes
+    }
+
+    /// The argument for [`Store::set_reserve`], as of the last [`Self::measure_available_bytes`].
+    pub fn reserve(&self) -> Reserve {
+        self.reserve
     }
 
     /// Adopts the results of the tasks, and starts the next checkpoint if it is due.

@@ -64,7 +64,6 @@ fn node_is_not_ready_while_all_its_agents_await_a_notice() {
 }
 
 #[test]
-#[should_panic(expected = "bug 10.19: ready")]
 fn node_is_not_ready_while_one_of_its_agents_awaits_a_notice() {
     assert!(!get_status_while_awaiting_notice(1).ready, "bug 10.19: ready");
 }

@@ -176,8 +176,7 @@ fn agent_with_work_precedes_the_idle_agents_of_its_node() {
         create_agents(&mut simulation, 1000);
         let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
         assert_messages_flow(&mut simulation, &alice, &bob);
-        // An agent that is moving to its own link would not count as idle.
-        simulation.run_for(30 * SECOND);
+        simulation.run_for(2 * SECOND);
         simulation.filter_frames(FrameAction::Drop, |_, _, frame| {
             matches!(frame, Frame::Session(SessionFrame::GrantLogins { .. }))
         });

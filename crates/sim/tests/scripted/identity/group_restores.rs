@@ -307,8 +307,28 @@ fn rotation_from_a_catch_up_is_published_if_no_neighbor_has_its_bulletin() {
 
 #[test]
 #[should_panic(expected = "bug 4.4: a replaced key has a notice")]
+fn creating_a_forgotten_agent_on_an_empty_node_revives_no_key() {
+    let (mut simulation, ..) = start_with_stopped_owner(2);
+    let backups = take_backups(&mut simulation, &[0, 1], true);
+    simulation.start_host(NODE);
+    let carol = simulation.create_agent(0, "carol");
+    simulation.rotate_agent(&carol, RotateRequest::default());
+    simulation.restore_disk(NODE, &Backup::default().with_restore_mark());
+    restore_together(&mut simulation, &backups);
+    simulation.start_host(NODE);
+    simulation
+        .submit_command(0, IdentityCommand::Create { names: vec![carol.name.clone()], wait: WAIT });
+    simulation.run_for(WAIT);
+    assert_ne!(
+        get_noticed_number(&mut simulation, &carol),
+        Some(0),
+        "bug 4.4: a replaced key has a notice"
+    );
+}
+
+#[test]
 fn creating_a_forgotten_agent_again_revives_no_key() {
-    let (mut simulation, _, node_backup) = start_with_stopped_owner(2);
+    let (mut simulation, alice, node_backup) = start_with_stopped_owner(2);
     let backups = take_backups(&mut simulation, &[0, 1], true);
     simulation.start_host(NODE);
     let carol = simulation.create_agent(0, "carol");
@@ -324,6 +344,24 @@ fn creating_a_forgotten_agent_again_revives_no_key() {
         Some(0),
         "bug 4.4: a replaced key has a notice"
     );
+    assert!(simulation.get_agent_info(&carol).wait_reason.unwrap().contains("--lost-rotations"));
+
+    let agents = vec![alice.name.clone()];
+    let command =
+        IdentityCommand::RecoverLostRotations { agents, lost_rotation_count: 1, wait: WAIT };
+    call_for_agent(&mut simulation, 0, command).unwrap();
+    simulation.wait_for_state(&carol, AgentState::Attached);
+    assert_eq!(get_noticed_number(&mut simulation, &carol), Some(2));
+    simulation.restart_host(NODE, StopKind::Graceful);
+    let dave = simulation.create_agent(0, "dave");
+    assert_eq!(get_noticed_number(&mut simulation, &dave), Some(2));
+    assert_messages_flow(&mut simulation, &carol, &dave);
+
+    // No forgotten agent derives from a new secret.
+    let command = build_rotation_of_all(RotateRequest::emergency(true), WAIT);
+    simulation.call_node::<BatchResults<AgentInfo>>(0, command);
+    let erin = simulation.create_agent(0, "erin");
+    assert_eq!(get_noticed_number(&mut simulation, &erin), Some(0));
 }
 
 #[test]
@@ -343,20 +381,48 @@ fn restore_of_the_only_cosigner_revives_no_key() {
 }
 
 #[test]
+fn majority_with_an_old_federation_file_revives_no_key_in_any_start_order() {
+    for (hub_count, signers) in [(3, &[0, 1][..]), (5, &[0, 1, 2])] {
+        for late_hub in [None, Some(HUB), Some(Host::Hub(1))] {
+            let (mut simulation, alice, leaked) = start_with_stopped_owner(hub_count);
+            let backups = take_backups(&mut simulation, signers, true);
+            simulation.stop_host(Host::Node(1), StopKind::Graceful);
+            (signers.len()..hub_count).for_each(|hub| simulation.isolate_host(Host::Hub(hub)));
+            let base = simulation.federation().file().clone();
+            let removal = FederationChange::RemoveHubs(vec![format!("hub{}", hub_count - 1)]);
+            publish_change(&mut simulation, 0, &base, removal);
+            simulation.run_for(WAIT);
+            rotate_and_stop(&mut simulation, &alice, 1);
+            restore_together(&mut simulation, &backups);
+            if let Some(hub) = late_hub {
+                simulation.stop_host(hub, StopKind::Kill);
+                simulation.run_for(WAIT);
+                if hub != HUB {
+                    simulation.restart_host(HUB, StopKind::Kill);
+                    simulation.run_for(WAIT);
+                }
+                simulation.start_host(hub);
+            }
+            assert_only_owner_is_released(&mut simulation, &alice, &leaked);
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "bug 4.6: the revoked key has a notice")]
-fn last_two_hubs_with_an_old_federation_file_revive_no_key() {
-    let (mut simulation, alice, leaked) = start_with_stopped_owner(3);
-    let backups = take_backups(&mut simulation, &[0, 1], true);
+fn rotation_under_a_version_that_the_home_hub_missed_survives_one_restore() {
+    let (mut simulation, alice, _) = start_with_stopped_owner(5);
+    let backups = take_backups(&mut simulation, &[1], true);
     simulation.stop_host(Host::Node(1), StopKind::Graceful);
-    simulation.isolate_host(Host::Hub(2));
+    simulation.partition_hosts(&[Host::Hub(1), Host::Hub(2), NODE], &list_hubs(&[0, 3, 4]));
     let base = simulation.federation().file().clone();
-    publish_change(&mut simulation, 0, &base, FederationChange::RemoveHubs(vec!["hub2".into()]));
+    publish_change(&mut simulation, 1, &base, FederationChange::RemoveHubs(vec!["hub4".into()]));
     simulation.run_for(WAIT);
     rotate_and_stop(&mut simulation, &alice, 1);
+    simulation.hosts().for_each(|peer| simulation.cut_links(Host::Hub(2), peer));
+    simulation.stop_host(Host::Hub(2), StopKind::Kill);
     restore_together(&mut simulation, &backups);
-    let thief = simulation.clone_node(0, &leaked, false);
-    simulation.start_host(Host::Node(thief));
-    simulation.run_for(2 * WAIT);
+    simulation.run_for(simulation.settings().notice_ttl);
     assert_ne!(
         get_noticed_number(&mut simulation, &alice),
         Some(0),

@@ -85,6 +85,26 @@ fn log_of_several_pages_moves_with_its_receipts() {
 }
 
 #[test]
+fn whole_node_leaves_a_dead_hub_after_a_failover_without_a_recovery() {
+    let (mut simulation, alice, bob) = start_with_agents();
+    let task = open_task(&mut simulation, &bob, &alice);
+    simulation.run_for(2 * SECOND);
+    simulation.stop_host(HUB, StopKind::Kill);
+    simulation.restart_host(NODE, StopKind::Kill);
+    let queued = simulation.send_message(&bob, &alice, "while the hub is dead");
+    simulation.wait_for_state(&alice, AgentState::Attached);
+
+    let command = build_move(&mut simulation, &[], 3, true);
+    let info = call_for_agent(&mut simulation, 0, command).unwrap();
+
+    assert_eq!((info.state, info.fence), (AgentState::Attached, 0));
+    assert!(!is_task_ended(&mut simulation, &alice, task));
+    simulation.assert_delivered(queued);
+    simulation.restart_host(NODE, StopKind::Graceful);
+    assert_messages_flow(&mut simulation, &alice, &bob);
+}
+
+#[test]
 fn whole_node_leaves_a_dead_hub_as_a_recovery() {
     let (mut simulation, alice, bob) = start_with_agents();
     // An acting primary would clear the agent, whose move is then no recovery.
@@ -100,6 +120,8 @@ fn whole_node_leaves_a_dead_hub_as_a_recovery() {
     assert_eq!((info.state, info.fence), (AgentState::Attached, 2));
     assert!(is_task_ended(&mut simulation, &alice, task));
     assert!(simulation.run_until(WAIT, |simulation| simulation.get_result(queued).is_some()));
+    let reason = simulation.wait_for_outcome(queued).failure.map(|failure| failure.reason);
+    assert_eq!(reason, Some(zoweave_protocol::FailureReason::OutcomeUnknown));
     simulation.restart_host(NODE, StopKind::Graceful);
     assert_messages_flow(&mut simulation, &alice, &bob);
     let carol = simulation.create_agent(0, "carol");

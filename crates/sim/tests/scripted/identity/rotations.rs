@@ -82,8 +82,17 @@ fn emergency_rotation_spreads_although_the_home_hub_ignores_it() {
 
 #[test]
 fn restored_node_asks_the_cosigners_before_an_emergency_rotation() {
+    [false, true].into_iter().for_each(assert_restored_node_asks_the_cosigners);
+}
+
+fn assert_restored_node_asks_the_cosigners(has_failover: bool) {
     let (mut simulation, alice, _) = start_with_agents();
-    simulation.prevent_failover();
+    if has_failover {
+        // Lets the nodes open their standby links.
+        simulation.run_for(2 * SECOND);
+    } else {
+        simulation.prevent_failover();
+    }
     let backup = simulation.take_backup(NODE);
     simulation.rotate_agent(&alice, RotateRequest::default());
     simulation.rotate_agent(&alice, RotateRequest::default());
@@ -99,10 +108,19 @@ fn restored_node_asks_the_cosigners_before_an_emergency_rotation() {
 /// restored, replaces its secret through the cosigners, and the hub returns.
 #[test]
 fn event_hidden_by_a_restore_causes_no_fork() {
+    [false, true].into_iter().for_each(assert_hidden_event_causes_no_fork);
+}
+
+fn assert_hidden_event_causes_no_fork(has_failover: bool) {
     let routine_replacement = RotateRequest { emergency: false, replace_secret: Some(true) };
     for (request, hidden) in [(RotateRequest::default(), 1), (routine_replacement, 2)] {
         let (mut simulation, alice, _) = start_with_agents();
-        simulation.prevent_failover();
+        if has_failover {
+            // Lets the nodes open their standby links.
+            simulation.run_for(2 * SECOND);
+        } else {
+            simulation.prevent_failover();
+        }
         let backup = simulation.take_backup(NODE);
         let mut is_hiding = false;
         simulation.set_frame_filter(move |sender, _, frame| {
@@ -120,7 +138,9 @@ fn event_hidden_by_a_restore_causes_no_fork() {
         simulation.start_host(HUB);
 
         assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).tip, info.tip);
-        assert_eq!(info.tip.sequence_number, 2 * hidden);
+        // An acting primary can make the node recover first.
+        let expected = 2 * hidden..=2 * hidden + u32::from(has_failover);
+        assert!(expected.contains(&info.tip.sequence_number), "{info:?}");
         assert_eq!(list_alert_kinds(&simulation, HUB), []);
     }
 }

@@ -166,10 +166,19 @@ fn bulletin_of_a_former_hub_reaches_every_hub() {
 
 #[test]
 fn cosigner_publishes_a_rotation_whose_bulletin_is_misdated() {
+    [false, true].into_iter().for_each(assert_misdated_rotation_is_published);
+}
+
+fn assert_misdated_rotation_is_published(has_failover: bool) {
     let offset = 2 * Settings::default().notice_ttl - 30 * SECOND;
     for is_backdated in [true, false] {
         let (mut simulation, alice, _) = start_federation();
-        simulation.prevent_failover();
+        if has_failover {
+            // Lets the nodes open their standby links.
+            simulation.run_for(2 * SECOND);
+        } else {
+            simulation.prevent_failover();
+        }
         let inception = query_inception(&mut simulation, &alice, ALICE_HUB);
         let event = build_rotation(&simulation, &alice, &inception, RotationKind::Ordinary);
         simulation.stop_host(Host::Hub(ALICE_HUB), StopKind::Kill);
@@ -181,7 +190,8 @@ fn cosigner_publishes_a_rotation_whose_bulletin_is_misdated() {
         simulation.send_frame(link, BroadcastFrame::Publish(vec![bulletin.into()]));
         simulation.run_for(3 * SECOND);
 
-        assert_bulletin_count(&mut simulation, 2);
+        // An acting primary shows the event to its owner, which then recovers.
+        assert_bulletin_count(&mut simulation, if has_failover { 3 } else { 2 });
     }
 }
 
@@ -196,7 +206,7 @@ fn rotations_expire_after_twice_the_notice_ttl_and_evidence_does_not() {
     simulation.run_for(5 * SECOND);
 
     let retention = 2 * Settings::default().notice_ttl;
-    for (age, expected_count) in [(retention - 180 * SECOND, 3), (retention, 1)] {
+    for (age, expected_count) in [(retention - 130 * SECOND, 3), (retention, 1)] {
         simulation
             .hosts()
             .for_each(|host| simulation.set_clock_offset(host, age.as_millis() as i64));

@@ -31,6 +31,14 @@ fn invite_agent(simulation: &mut Simulation, hub: usize) -> Agent {
     simulation.create_agent(node, "invited")
 }
 
+fn add_node_with_invitation_of(simulation: &mut Simulation, agent: &Agent) -> usize {
+    let node = simulation.add_node(ALICE_HUB);
+    simulation.node_config_mut(node).invitation =
+        simulation.node_config_mut(agent.node).invitation.clone();
+    simulation.start_host(Host::Node(node));
+    node
+}
+
 fn flood_rotations(
     simulation: &mut Simulation,
     agent: &Agent,
@@ -206,26 +214,58 @@ fn invitation_that_reports_a_flood_of_forks_displaces_no_other_report() {
     assert_eq!(agents.map(|agent| has_evidence(&mut simulation, agent)), [true, false, true]);
 }
 
+fn fork_agent(simulation: &mut Simulation, agent: &Agent) {
+    let inception = query_inception(simulation, agent, ALICE_HUB);
+    rotate_for_emergency(simulation, agent);
+    simulation.show_events(ALICE_HUB, vec![build_fork(simulation, agent, &inception)]);
+    simulation.run_for(SECOND);
+}
+
+/// A member publishes evidence, or refuses to, when it first stores it.
+fn wait_for_evidence_in_group(simulation: &mut Simulation, agent: &Agent) {
+    for hub in 0..=5 {
+        let is_stored = (0..600).any(|_| {
+            simulation.run_for(SECOND);
+            matches!(
+                simulation.call_hub(hub, Command::GetEvidence(agent.id)),
+                Reply::Evidence(Some(_))
+            )
+        });
+        assert!(is_stored, "hub {hub} lacks the evidence");
+    }
+}
+
+/// Uses up the shares for evidence of `node` and its invitation, at each member of the group.
+fn flood_forks(simulation: &mut Simulation, node: usize) {
+    let agents =
+        Vec::from_iter((0..19).map(|index| simulation.create_agent(node, &format!("fork{index}"))));
+    agents.iter().for_each(|agent| fork_agent(simulation, agent));
+    wait_for_evidence_in_group(simulation, &agents[18]);
+}
+
 #[test]
 fn invitation_that_forks_its_agents_displaces_no_other_evidence() {
     let (mut simulation, alice, _) = start_with_small_quota();
-    let node = invite_agent(&mut simulation, ALICE_HUB).node;
-    let mut agents =
-        Vec::from_iter((0..20).map(|index| simulation.create_agent(node, &format!("fork{index}"))));
-    agents.push(alice);
+    let excess = invite_agent(&mut simulation, ALICE_HUB);
+    flood_forks(&mut simulation, excess.node);
 
-    for agent in &agents {
-        let inception = query_inception(&mut simulation, agent, ALICE_HUB);
-        rotate_for_emergency(&mut simulation, agent);
-        simulation.show_events(ALICE_HUB, vec![build_fork(&simulation, agent, &inception)]);
-        simulation.run_for(SECOND);
-    }
+    fork_agent(&mut simulation, &excess);
+    fork_agent(&mut simulation, &alice);
 
-    // A cosigner publishes an arbitrary piece after its next background pull.
-    let published_count =
-        agents[..20].iter().filter(|agent| has_evidence(&mut simulation, agent.id)).count();
-    assert!(published_count < 10, "{published_count} of the invitation's 20 forks were published");
-    assert!(has_evidence(&mut simulation, agents[20].id));
+    assert!(has_evidence(&mut simulation, alice.id));
+    wait_for_evidence_in_group(&mut simulation, &excess);
+    assert!(!has_evidence(&mut simulation, excess.id));
+}
+
+#[test]
+fn evidence_is_broadcast_after_a_flood_from_its_invitation() {
+    let (mut simulation, alice, _) = start_with_small_quota();
+    let node = add_node_with_invitation_of(&mut simulation, &alice);
+    flood_forks(&mut simulation, node);
+
+    fork_agent(&mut simulation, &alice);
+
+    assert!(has_evidence(&mut simulation, alice.id));
 }
 
 #[test]
@@ -287,13 +327,39 @@ fn report_beyond_the_share_is_broadcast_by_the_group_of_the_forked_agent() {
 }
 
 #[test]
-#[should_panic(expected = "bug 7.14: the peer misses an emergency rotation")]
 fn emergency_rotation_is_broadcast_after_a_flood_from_its_invitation() {
     let (mut simulation, alice, _) = start_with_small_quota();
     assert!(is_rotation_pushed(&mut simulation, &alice, RotateRequest::emergency(false)));
     let flooder = simulation.create_agent(alice.node, "flooder");
 
     exhaust_shares(&mut simulation, &flooder);
+
+    for _ in 0..2 {
+        assert!(is_rotation_pushed(&mut simulation, &alice, RotateRequest::emergency(false)));
+    }
+}
+
+fn flood_with_many_agents(simulation: &mut Simulation, node: usize) {
+    for index in 0..20 {
+        let flooder = simulation.create_agent(node, &format!("flooder{index}"));
+        flood_rotations(simulation, &flooder, &RotateRequest::emergency(false), 3);
+    }
+}
+
+#[test]
+fn emergency_rotation_is_broadcast_after_a_flood_from_many_agents_of_another_node() {
+    let (mut simulation, alice, _) = start_with_small_quota();
+    let node = add_node_with_invitation_of(&mut simulation, &alice);
+    flood_with_many_agents(&mut simulation, node);
+
+    assert!(is_rotation_pushed(&mut simulation, &alice, RotateRequest::emergency(false)));
+}
+
+#[test]
+#[should_panic(expected = "bug 7.14: the peer misses an emergency rotation")]
+fn emergency_rotation_is_broadcast_after_a_flood_from_many_agents_of_its_node() {
+    let (mut simulation, alice, _) = start_with_small_quota();
+    flood_with_many_agents(&mut simulation, alice.node);
 
     assert!(
         is_rotation_pushed(&mut simulation, &alice, RotateRequest::emergency(false)),

@@ -52,8 +52,12 @@ fn burst_is_published_once_by_a_slow_home_hub_or_by_a_cosigner() {
 fn consecutive_bulletins_share_pushes() {
     const BULLETIN_COUNT: usize = 4;
     let (mut simulation, agents) = start_with_pinned_agents();
-    let push_count = sum_frames(&mut simulation, |_, frame| {
-        matches!(frame, Frame::Broadcast(BroadcastFrame::LaterEvents(_))).into()
+    let (push_sender, pushes) = std::sync::mpsc::channel();
+    simulation.set_frame_filter(move |sender, _, frame| {
+        if matches!(frame, Frame::Broadcast(BroadcastFrame::LaterEvents(_))) {
+            push_sender.send(sender).unwrap();
+        }
+        FrameAction::Deliver
     });
 
     for batch in agents.chunks(AGENT_COUNT / BULLETIN_COUNT) {
@@ -64,5 +68,7 @@ fn consecutive_bulletins_share_pushes() {
 
     assert!(agents.iter().all(|agent| has_pin(&simulation, 1, agent, 1)));
     assert_eq!(get_status(&mut simulation, BOB_HUB).stored_bulletin_count, BULLETIN_COUNT);
-    assert_eq!(push_count.get(), 2);
+    let (primary_pushes, standby_pushes): (Vec<_>, Vec<_>) =
+        pushes.try_iter().partition(|sender| *sender == Host::Hub(BOB_HUB));
+    assert_eq!([primary_pushes.len(), standby_pushes.len()], [2, 2]);
 }

@@ -33,7 +33,8 @@ fn only_an_urgent_rotation_goes_directly_over_an_open_link() {
     for request in [RotateRequest::emergency(false), RotateRequest::default()] {
         let (mut simulation, alice, _, hub) = start_distant_pair();
         simulation.filter_frames(FrameAction::Hold, move |sender, receiver, _| {
-            receiver == Host::Hub(hub) && matches!(sender, Host::Hub(other) if other != ALICE_HUB)
+            [Host::Hub(hub), Host::Node(1)].contains(&receiver)
+                && matches!(sender, Host::Hub(other) if other != ALICE_HUB && other != hub)
         });
         let is_urgent = request.emergency;
         simulation.submit_rotation(&alice, request);

@@ -4,7 +4,7 @@ use zoweave_hub::limits::Limit;
 use zoweave_protocol::key_log::RotationKind;
 use zoweave_protocol::wire::GroupFrame;
 use zoweave_protocol::wire::group::{AgentUpdate, GroupBody, GroupReply};
-use zoweave_protocol::wire::lookup::SubmissionOutcome;
+use zoweave_protocol::wire::lookup::{AnswerStatus, SubmissionOutcome};
 use zoweave_protocol::{Frame, RotationSecret};
 use zoweave_sim::{FrameAction, Host, StopKind};
 
@@ -99,4 +99,68 @@ fn cosigner_stops_serving_only_the_group_that_is_over_its_quota() {
         assert_eq!(group.unwrap().is_current, !is_disk_full);
     }
     assert_eq!(simulation.query_log(COSIGNER, ALICE_HUB, excess.id).events.len(), 1);
+}
+
+#[test]
+fn flooding_invitation_leaves_the_rest_of_the_groups_quota_to_the_others() {
+    let (mut simulation, flooder, _) = start_federation();
+    let node = simulation.add_node(ALICE_HUB);
+    simulation.start_stopped_hosts();
+    let carol = simulation.create_agent(node, "carol");
+    let neighbor = simulation.create_agent(flooder.node, "neighbor");
+    let mut event = query_inception(&mut simulation, &flooder, ALICE_HUB);
+    let neighbor_inception = query_inception(&mut simulation, &neighbor, ALICE_HUB);
+    simulation.stop_host(Host::Node(flooder.node), StopKind::Graceful);
+    for hub in 0..=5 {
+        // It holds 64 agents and events.
+        simulation.hub_config_mut(hub).quotas.group_bytes.0 = 32 << 10;
+        simulation.restart_host(Host::Hub(hub), StopKind::Graceful);
+        simulation.run_for(SECOND);
+    }
+    simulation.run_for(30 * SECOND);
+    (0..=5).for_each(|hub| simulation.set_disk_full(Host::Hub(hub), true));
+
+    for _ in 0..70 {
+        event = build_rotation(&simulation, &flooder, &event, RotationKind::Ordinary);
+        (0..=5).for_each(|hub| drop(simulation.show_events(hub, vec![event.clone()])));
+    }
+
+    for sequence_number in 1..=6 {
+        rotate_for_emergency(&mut simulation, &carol);
+        simulation.run_for(SECOND);
+        let notice = copy_keys(&mut simulation, &carol, ALICE_HUB).notice;
+        assert_eq!(notice.tip.sequence_number, sequence_number);
+    }
+    let event = build_rotation(&simulation, &neighbor, &neighbor_inception, RotationKind::Ordinary);
+    assert_eq!(simulation.show_events(1, vec![event]).outcome, SubmissionOutcome::Stored);
+    assert!(count_refusals(&mut simulation, ALICE_HUB, Limit::GroupBytes) > 0);
+}
+
+#[test]
+#[should_panic(expected = "bug 7.14: the group gets no notice")]
+fn group_gets_notices_after_a_flood_that_only_its_home_hub_has_space_for() {
+    let (mut simulation, flooder, _) = start_federation();
+    let node = simulation.add_node(ALICE_HUB);
+    simulation.start_stopped_hosts();
+    let carol = simulation.create_agent(node, "carol");
+    let mut event = query_inception(&mut simulation, &flooder, ALICE_HUB);
+    simulation.stop_host(Host::Node(flooder.node), StopKind::Graceful);
+    for hub in 3..=5 {
+        simulation.hub_config_mut(hub).quotas.group_bytes.0 = 32 << 10;
+        simulation.restart_host(Host::Hub(hub), StopKind::Graceful);
+        simulation.run_for(5 * SECOND);
+        simulation.set_disk_full(Host::Hub(hub), true);
+    }
+    for _ in 0..70 {
+        event = build_rotation(&simulation, &flooder, &event, RotationKind::Ordinary);
+        simulation.show_events(ALICE_HUB, vec![event.clone()]);
+    }
+
+    simulation.submit_rotation(&carol, Default::default());
+    simulation.run_for(5 * SECOND);
+
+    let status = simulation.query_hub(ALICE_HUB, carol.id).status;
+    let is_noticed =
+        matches!(status, AnswerStatus::Noticed(notice) if notice.tip.sequence_number == 1);
+    assert!(is_noticed, "bug 7.14: the group gets no notice");
 }

@@ -6,6 +6,7 @@ mod broadcast_shares;
 mod bursts;
 mod clock_steps;
 mod directory;
+mod dishonest_hubs;
 mod distant_hubs;
 mod duplicity;
 mod forged_records;

@@ -192,10 +192,13 @@ fn pin_beyond_the_first_page_is_watched_before_its_first_use() {
     simulation.run_for(SECOND);
 
     let (count_sender, entry_counts) = std::sync::mpsc::channel();
-    simulation.set_frame_filter(move |sender, _, frame| {
+    simulation.set_frame_filter(move |sender, receiver, frame| {
         if let (Host::Node(1), Frame::Broadcast(BroadcastFrame::Watch { entries, .. })) =
             (sender, frame)
         {
+            if receiver != Host::Hub(BOB_HUB) {
+                return FrameAction::Drop;
+            }
             count_sender.send(entries.len()).unwrap();
         }
         FrameAction::Deliver

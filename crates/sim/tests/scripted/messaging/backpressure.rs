@@ -128,7 +128,6 @@ fn sender_that_fills_an_inbox_does_not_delay_another_sender() {
 }
 
 #[test]
-#[should_panic(expected = "bug 7.7: the idle queue is refused")]
 fn overloaded_queue_causes_no_backpressure_for_another_queue() {
     let (mut simulation, alice, bob) = start_pair_with_inbox_capacity(2000);
     simulation.timing_mut().handler_duration =
@@ -142,5 +141,5 @@ fn overloaded_queue_causes_no_backpressure_for_another_queue() {
 
     let request = SendRequest { queue: Some("urgent".parse().unwrap()), ..request };
     let accepted_count = send_burst(&mut simulation, &alice, &request, 200);
-    assert_eq!(accepted_count, 200, "bug 7.7: the idle queue is refused");
+    assert_eq!(accepted_count, 200, "the idle queue is refused");
 }

@@ -21,6 +21,7 @@ mod receipt_tokens;
 mod resend;
 mod resource_properties;
 mod restore;
+mod reused_keys;
 mod send_identity;
 mod sender_checks;
 mod task_consumers;

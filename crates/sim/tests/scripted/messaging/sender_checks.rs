@@ -189,3 +189,21 @@ fn unchecked_retry_is_offered_after_a_restart() {
     let result = call_retry(&mut simulation, InboxCommand::RetryDeadLetters(vec![key]));
     assert_eq!(result, Err(ErrorCode::InvalidState));
 }
+
+#[test]
+fn stored_claims_that_a_restored_sender_has_lost_block_no_later_message() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    let backup = simulation.take_backup(ALICE_NODE);
+    send_numbered(&mut simulation, &alice, &bob, 3);
+    simulation.run_for(SETTLE_TIME);
+    let mut consumer = create_consumer("consumer", 3);
+    assert_eq!(poll_inbox(&mut simulation, &mut consumer.clone()).len(), 3);
+    simulation.stop_host(BOB_NODE, StopKind::Kill);
+    simulation.restore_host(ALICE_NODE, &backup);
+    simulation.send_message(&alice, &bob, "later");
+    simulation.run_for(2 * SETTLE_TIME);
+    simulation.start_host(BOB_NODE);
+    simulation.run_for(2 * SETTLE_TIME);
+    assert_eq!(poll_payloads(&mut simulation, &mut consumer), "later");
+}

@@ -1,0 +1,47 @@
+//! Selects the keys of the node's access lists. docs/protocol/access-lists.md specifies them.
+
+use zoweave_protocol::RotationSecret;
+use zoweave_protocol::collections::HashSet;
+use zoweave_protocol::wire::access::AccessKey;
+
+use crate::access_journal::{AccessChange, AccessEntry};
+use crate::identity::keys::Keys;
+
+/// What the available rotation secrets imply.
+pub(super) struct DerivedKeys {
+    pub current_key: AccessKey,
+    /// The newest secret's first key, where a rebuilt node starts, and then the others from newest to oldest.
+    pub former_keys: Vec<AccessKey>,
+    /// Announces the generation of `current_key`, unless that is 0.
+    pub announcement: Option<AccessEntry>,
+}
+
+/// Returns `None` unless the node's current secret is available. `announcements` may be forged.
+pub(super) fn derive_keys(keys: &mut Keys, announcements: &[AccessEntry]) -> Option<DerivedKeys> {
+    let secrets = keys.list_own_secrets();
+    let newest = secrets.last()?;
+    let list_generations = |secret: &RotationSecret| {
+        let authentic = (announcements.iter())
+            .filter(|entry| **entry == build_announcement(secret, entry.revision));
+        let mut generations: HashSet<u64> = authentic.map(|entry| entry.revision).collect();
+        generations.insert(0);
+        generations.sort();
+        generations
+    };
+    let generation = &mut keys.secrets.revocations.access_generation;
+    *generation = list_generations(newest).into_iter().fold(*generation, u64::max);
+    let all_keys = secrets.iter().flat_map(|secret| {
+        let generations = list_generations(secret).into_iter();
+        generations.map(move |generation| AccessKey::derive_generation(secret, generation))
+    });
+    Some(DerivedKeys {
+        current_key: AccessKey::derive_generation(newest, *generation),
+        former_keys: [AccessKey::derive(newest)].into_iter().chain(all_keys.rev()).collect(),
+        announcement: (*generation > 0).then(|| build_announcement(newest, *generation)),
+    })
+}
+
+fn build_announcement(secret: &RotationSecret, generation: u64) -> AccessEntry {
+    let proof = AccessKey::derive_generation(secret, generation).derive_slot("key generation");
+    AccessEntry { revision: generation, change: AccessChange::KeyGeneration { generation, proof } }
+}

@@ -1,0 +1,119 @@
+//! Reads the node's access list from the groups that it may have joined since its backup.
+//!
+//! A restore can erase the invitation for such a group, so these reads use unauthenticated links.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use zoweave_protocol::wire::EarlyFrame;
+use zoweave_protocol::wire::access::{AccessCursor, AccessFrame};
+use zoweave_protocol::{Digest, HubId, Instant};
+use zoweave_runtime::{LinkId, Timers};
+
+use crate::{Context, links};
+
+const RETRY_DELAY: Duration = Duration::from_secs(2);
+/// A link that has carried no page for this long is closed.
+const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct ForeignLists {
+    readers: BTreeMap<HubId, ListReader>,
+    /// The timeout of a reader's link, or else the time of its next dial.
+    timers: Timers<HubId>,
+}
+
+#[derive(Default)]
+struct ListReader {
+    link: Option<LinkId>,
+    after: Option<AccessCursor>,
+    is_finished: bool,
+    has_failed: bool,
+}
+
+impl ForeignLists {
+    pub fn add_group(&mut self, context: &Context, home: HubId) {
+        for member in list_members(context, home) {
+            self.readers.entry(member).or_insert_with(|| {
+                self.timers.set(member, context.io.now.monotonic);
+                ListReader::default()
+            });
+        }
+    }
+
+    /// Whether `home` has returned its list, and each of its cosigners has done so or has failed.
+    /// That holds for a hub outside the federation.
+    pub fn has_read_group(&self, context: &Context, home: HubId) -> bool {
+        list_members(context, home).all(|member| {
+            let reader = self.readers.get(&member);
+            reader.is_some_and(|reader| reader.is_finished || (reader.has_failed && member != home))
+        })
+    }
+
+    pub fn cancel_reads(&mut self, context: &mut Context) {
+        let readers = std::mem::take(self).readers.into_values();
+        readers.filter_map(|reader| reader.link).for_each(|link| context.io.close(link));
+    }
+
+    /// Requests the page after `next`. Returns false if `link` belongs to no reader.
+    pub fn record_page(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        list: Digest,
+        next: Option<AccessCursor>,
+    ) -> bool {
+        let Some((hub, reader)) = self.find_reader(link) else { return false };
+        (reader.after, reader.is_finished) = (next, next.is_none());
+        if reader.is_finished {
+            reader.link = None;
+            self.timers.cancel(&hub);
+            context.io.close(link);
+        } else {
+            self.request_page(context, hub, list);
+        }
+        true
+    }
+
+    pub fn handle_link_closed(&mut self, link: LinkId, now: Instant) {
+        if let Some((hub, reader)) = self.find_reader(link) {
+            (reader.link, reader.has_failed) = (None, true);
+            self.timers.set(hub, now + RETRY_DELAY);
+        }
+    }
+
+    pub fn flush(&mut self, context: &mut Context, list: Digest) {
+        let now = context.io.now.monotonic;
+        while let Some(hub) = self.timers.pop_due(now) {
+            if let Some(link) = self.readers[&hub].link {
+                context.io.close(link);
+                self.handle_link_closed(link, now);
+            } else {
+                self.request_page(context, hub, list);
+            }
+        }
+    }
+
+    pub fn next_timeout(&self) -> Option<Instant> {
+        self.timers.next()
+    }
+
+    fn find_reader(&mut self, link: LinkId) -> Option<(HubId, &mut ListReader)> {
+        let mut readers = self.readers.iter_mut();
+        readers.find(|(_, reader)| reader.link == Some(link)).map(|(hub, reader)| (*hub, reader))
+    }
+
+    fn request_page(&mut self, context: &mut Context, hub: HubId, list: Digest) {
+        let reader = self.readers.entry(hub).or_default();
+        reader.link = reader.link.or_else(|| links::dial_hub(context, hub));
+        if let Some(link) = reader.link {
+            let request = AccessFrame::ReadPage { list, after: reader.after };
+            context.io.send_early(link, EarlyFrame::new(request));
+        }
+        self.timers.set(hub, context.io.now.monotonic + PAGE_TIMEOUT);
+    }
+}
+
+fn list_members(context: &Context, home: HubId) -> impl Iterator<Item = HubId> {
+    context.federation.get_group(home).into_iter().flat_map(|group| group.members())
+}

@@ -1,0 +1,278 @@
+//! Profiles with long waits, large federations and refused messages. They have their own seeds, so
+//! that a new one changes the workload of no lower seed.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use zoweave_client::types::{Access, AccessRule, MessageKey, SendRequest};
+use zoweave_node::command::{ContactsCommand, OutboxCommand};
+use zoweave_protocol::Settings;
+use zoweave_protocol::settings::SettingOverrides;
+
+use super::Driver;
+use super::faults::Repair;
+use super::profile::Action;
+use crate::{ConsumerMode, Host, MessageRequest, Observation, Options, Simulation, StopKind};
+
+/// The seeds from this one on take the scenarios in turn.
+pub const FIRST_SCENARIO_SEED: u64 = 1_000_000_000_000;
+
+const SHORT_TTL: Duration = Duration::from_secs(60);
+const LONG_WAIT: Duration = Duration::from_secs(200);
+/// Exceeds the broadcast's shortest retention and its deletion interval.
+const RETENTION_WAIT: Duration = Duration::from_mins(12);
+/// Exceeds the 10 minutes for which an idempotency key stays used.
+const KEY_REUSE_DELAY: Duration = Duration::from_secs(630);
+const MAX_ATTEMPTS: u32 = 2;
+/// Long waits end at this virtual time, which bounds the cost of a run.
+const MAX_WAIT_END: Duration = Duration::from_mins(22);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Scenario {
+    ReusedKeys,
+    /// Backups that are older than the broadcast's retention.
+    OldBackups,
+    OfflineSenders,
+    /// Lifetimes above `message_ttl`.
+    LongLifetimes,
+    DisjointGroups,
+    CommandsDuringFailover,
+    /// Cancellations, rejections, blocked senders and exhausted attempts.
+    Refusals,
+}
+
+macro_rules! list_actions {
+    ($($method:ident $percentage:literal),*) => {
+        &[$(((stringify!($method), Driver::$method), $percentage),)*]
+    };
+}
+
+impl Scenario {
+    const ALL: [Self; 7] = [
+        Self::ReusedKeys,
+        Self::OldBackups,
+        Self::OfflineSenders,
+        Self::LongLifetimes,
+        Self::DisjointGroups,
+        Self::CommandsDuringFailover,
+        Self::Refusals,
+    ];
+
+    pub fn from_seed(seed: u64) -> Option<Self> {
+        Some(Self::ALL[(seed.checked_sub(FIRST_SCENARIO_SEED)? % Self::ALL.len() as u64) as usize])
+    }
+
+    /// Returns each action, with the percentage of runs that enable it.
+    pub fn list_actions(self) -> &'static [(Action, u32)] {
+        match self {
+            Self::ReusedKeys => list_actions!(
+                send_short_lived_message 100, reuse_expired_key 100, cancel_message 30, stop_node 60,
+                restore_node 50, stop_hub 30, stall_consumer 40, rotate_routinely 30, cut_links 30
+            ),
+            Self::OldBackups => list_actions!(
+                send_message 100, wait_beyond_retention 100, rotate_in_emergency 80, rotate_routinely 50,
+                restore_hub 80, restore_node 70, stop_node 40, forge_envelope 60, fork_log 15,
+                open_task 30
+            ),
+            Self::OfflineSenders => list_actions!(
+                send_message 100, send_and_stay_offline 100, wait_for_minutes 70, open_task 50,
+                update_task 50, stall_consumer 60, rotate_routinely 50, stop_node 60, stop_hub 40,
+                restore_node 40, restore_hub 30, move_agent 20
+            ),
+            Self::LongLifetimes => list_actions!(
+                send_message 100, wait_for_minutes 100, repeat_long_lived_message 80, open_task 60,
+                update_task 60, restore_node 70, stop_node 60, stall_consumer 50, lose_session_log 25
+            ),
+            Self::DisjointGroups => list_actions!(
+                send_message 100, open_task 40, update_task 40, rotate_in_emergency 60, move_agent 50,
+                stop_view_hubs 60, partition_view 30, restore_hub 50, restore_node 50,
+                forge_envelope 30, fork_log 15, break_direct_path 30
+            ),
+            Self::CommandsDuringFailover => list_actions!(
+                send_message 100, force_failover 100, rotate_in_emergency 60, rotate_routinely 50,
+                replace_secret 30, move_agent 50, retire_agent 15, recover_agent 40, block_sender 30,
+                change_federation 30, stop_node 50, restore_node 40, open_task 40, update_task 40
+            ),
+            Self::Refusals => list_actions!(
+                send_message 100, cancel_message 70, reject_messages 60, block_sender 60,
+                exhaust_attempts 50, open_task 40, update_task 40, stop_node 60, restore_node 50,
+                stop_hub 30, stall_consumer 40, rotate_routinely 30, cut_links 30
+            ),
+        }
+    }
+
+    pub fn adjust_options(self, options: &mut Options) {
+        let mut overrides = SettingOverrides::default();
+        match self {
+            Self::OldBackups | Self::OfflineSenders => overrides.notice_ttl = Some(SHORT_TTL),
+            Self::LongLifetimes => overrides.message_ttl = Some(SHORT_TTL),
+            Self::DisjointGroups => assign_disjoint_groups(options),
+            Self::CommandsDuringFailover => options.hub_count = options.hub_count.max(4),
+            Self::ReusedKeys | Self::Refusals => {}
+        }
+        options.settings = Settings::new(overrides).expect("the overrides are within their limits");
+    }
+}
+
+/// Adds hubs until node 1 can have a group that shares no member with that of node 0.
+fn assign_disjoint_groups(options: &mut Options) {
+    for hub_count in 12.. {
+        options.hub_count = hub_count;
+        let simulation = Simulation::new(options.clone());
+        let get_group = |hub| {
+            simulation.federation().get_group(simulation.hub_id(hub)).expect("each hub has a group")
+        };
+        let first = get_group(options.node_hubs[0]);
+        let is_disjoint = |hub: &usize| !get_group(*hub).members().any(|id| first.contains(id));
+        if let Some(hub) = (0..hub_count).find(is_disjoint) {
+            options.node_hubs[1] = hub;
+            return;
+        }
+    }
+}
+
+impl Driver {
+    fn wait_for_minutes(&mut self) {
+        let duration = self.rng.random_range(SHORT_TTL..=LONG_WAIT);
+        if self.simulation.now().duration_since(Default::default()) < MAX_WAIT_END / 4 {
+            self.simulation.run_for(duration);
+        }
+    }
+
+    fn wait_beyond_retention(&mut self) {
+        let wait_end = self.simulation.now().duration_since(Default::default()) + RETENTION_WAIT;
+        let has_rotation = self.simulation.history().observations().any(|observation| {
+            matches!(observation, Observation::Attached { sequence_number: 1.., .. })
+        });
+        if has_rotation && wait_end < MAX_WAIT_END {
+            self.simulation.run_for(RETENTION_WAIT);
+        }
+    }
+
+    fn send_short_lived_message(&mut self) {
+        let agents = self.choose_pair();
+        let request = SendRequest {
+            ttl_ms: Some(1 << self.rng.random_range(6..15)),
+            ..SendRequest::new(agents[1].address.clone(), self.format_payload())
+        };
+        self.send_request(agents, MessageRequest::Send(request));
+    }
+
+    /// Sends a new payload under the key of a message that became final [`KEY_REUSE_DELAY`] ago.
+    fn reuse_expired_key(&mut self) {
+        let wait_end = self.simulation.now().duration_since(Default::default()) + KEY_REUSE_DELAY;
+        if self.expired_messages.is_empty() && wait_end < MAX_WAIT_END {
+            let mut messages = self.messages.clone();
+            let is_expiring = |message| {
+                self.simulation.get_result(message).is_some()
+                    && matches!(self.simulation.get_request(message), MessageRequest::Send(request) if request.ttl_ms.is_some())
+            };
+            let get_id = |message| self.simulation.get_message_id(message);
+            messages.retain(|&(message, _)| {
+                is_expiring(message)
+                    && !self
+                        .messages
+                        .iter()
+                        .any(|&(other, _)| other > message && get_id(other) == get_id(message))
+            });
+            if messages.len() >= 3 {
+                self.expired_messages = messages;
+                self.simulation.run_for(KEY_REUSE_DELAY);
+            }
+        }
+        let Some((message, agents)) = self.expired_messages.pop() else {
+            return self.send_short_lived_message();
+        };
+        if let MessageRequest::Send(earlier) = self.simulation.get_request(message) {
+            let request = SendRequest {
+                idempotency_key: earlier.idempotency_key.clone(),
+                ttl_ms: self.rng.random::<bool>().then_some(20_000),
+                ..SendRequest::new(agents[1].address.clone(), self.format_payload())
+            };
+            self.send_request(agents, MessageRequest::Send(request));
+        }
+    }
+
+    /// Repeats a delivered message that outlives the run.
+    fn repeat_long_lived_message(&mut self) {
+        let mut candidates = Vec::from_iter(self.messages.iter().map(|(message, _)| *message));
+        candidates.retain(|message| {
+            matches!(self.simulation.get_result(*message), Some(Ok(outcome)) if outcome.failure.is_none())
+                && matches!(self.simulation.get_request(*message), MessageRequest::Send(request)
+                    if request.ttl_ms.map(Duration::from_millis) > Some(2 * MAX_WAIT_END))
+        });
+        if !candidates.is_empty() {
+            let message = self.choose_item(&candidates);
+            self.simulation.repeat_request(message);
+        }
+    }
+
+    /// Stops a sender until another fault restarts it, or else until the faults end.
+    fn send_and_stay_offline(&mut self) {
+        self.send_message();
+        let (_, [sender, _]) = self.messages.last().expect("a message was just sent");
+        let host = Host::Node(sender.node);
+        self.run_for_hops(15);
+        let kind = self.choose_item(&[StopKind::Graceful, StopKind::Kill]);
+        self.simulation.request_stop(host, kind);
+        self.repairs.push((u32::MAX, Repair::Start(host)));
+    }
+
+    /// Kills the hub that serves a node, and waits until its backup can have taken over.
+    fn force_failover(&mut self) {
+        if !self.repairs.iter().any(|(_, repair)| matches!(repair, Repair::Start(Host::Hub(_)))) {
+            let node = self.choose_node();
+            let hub = Host::Hub(self.find_home_hub(node));
+            self.simulation.request_stop(hub, StopKind::Kill);
+            self.repairs.push((self.rng.random_range(3..20), Repair::Start(hub)));
+            self.simulation.run_for(self.rng.random_range(Duration::ZERO..Duration::from_secs(4)));
+        }
+    }
+
+    fn cancel_message(&mut self) {
+        self.send_message();
+        self.run_for_hops(10);
+        let index = self.messages.len() - 1 - self.choose_biased_index(self.messages.len());
+        let (message, [sender, _]) = self.messages[index].clone();
+        let key = MessageKey { agent: sender.name, id: self.simulation.get_message_id(message) };
+        let observation = Observation::CancellationRequested { sender: sender.id, id: key.id };
+        self.simulation.world.record_observation(observation);
+        self.simulation.submit_command(sender.node, OutboxCommand::Cancel(key));
+    }
+
+    fn reject_messages(&mut self) {
+        let node = self.choose_node();
+        self.simulation.set_consumer_mode(node, ConsumerMode::Reject);
+        self.schedule_repair(1, Repair::ResumeConsumer(node));
+    }
+
+    fn block_sender(&mut self) {
+        let [sender, recipient] = self.choose_pair();
+        let observation = Observation::SenderBlocked { sender: sender.id, recipient: recipient.id };
+        self.simulation.world.record_observation(observation);
+        let removal =
+            AccessRule { agent: Some(recipient.name), sender: Some(sender.address), access: None };
+        let rule = AccessRule { access: Some(Access::Block), ..removal.clone() };
+        self.simulation.submit_command(recipient.node, ContactsCommand::SetAccessRule(rule));
+        self.rule_removals.push((recipient.node, removal.clone()));
+        self.schedule_repair(1, Repair::SetAccessRule(recipient.node, removal));
+    }
+
+    /// Kills up to [`MAX_ATTEMPTS`] consumers in turn that ask for redelivery.
+    fn exhaust_attempts(&mut self) {
+        self.send_message();
+        let node = self.messages.last().expect("a message was just sent").1[1].node;
+        self.simulation.enable_redelivery(node, MAX_ATTEMPTS);
+        self.simulation.set_consumer_mode(node, ConsumerMode::Hold);
+        for _ in 0..self.rng.random_range(1..=MAX_ATTEMPTS) {
+            self.simulation.run_for(Duration::from_secs(8));
+            self.simulation.restart_consumer(node);
+        }
+        self.simulation.set_consumer_mode(node, ConsumerMode::Acknowledge);
+    }
+
+    fn run_for_hops(&mut self, max_hop_count: u32) {
+        let hop_count = self.rng.random_range(0..=max_hop_count);
+        self.simulation.run_for(self.profile.compute_hop_time() * hop_count);
+    }
+}
