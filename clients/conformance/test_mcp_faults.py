@@ -217,6 +217,42 @@ def test_result_that_crosses_its_cancellation_is_unread(alice_node: Node, peer: 
         assert server.read_texts() == ["correction"]
 
 
+@pytest.mark.parametrize("is_late", [False, True])
+def test_cancellation_of_a_finished_read_repeats_nothing(
+    alice_node: Node, peer: Peer, is_late: bool
+) -> None:
+    message = peer.send_text("text")
+    with run_server(alice_node) as server:
+        call_id = server.start_call("read_inbox", wait_seconds=50)
+        handle = server.wait_for_result(call_id)["messages"][0]["handle"]
+        if is_late:
+            time.sleep(2.5)
+        else:
+            server.call_tool("read_message", handle=handle)
+        server.cancel_call(call_id)
+        assert server.read_texts(wait_seconds=2) == []
+        server.call_tool("acknowledge_messages", handles=[handle])
+        assert peer.get_state(message, 60_000) == "delivered"
+
+
+def test_message_of_a_cancelled_result_keeps_its_handle(alice_node: Node, peer: Peer) -> None:
+    peer.send_text("text")
+    with run_server(alice_node) as server:
+        call_id = server.start_call("read_inbox", wait_seconds=50)
+        [first] = server.wait_for_result(call_id)["messages"]
+        server.cancel_call(call_id)
+        [second] = server.call_tool("read_inbox", wait_seconds=50)["messages"]
+        assert second == first | {"redelivered": True}
+
+
+def test_read_fails_while_the_node_is_down(alice_node: Node, peer: Peer) -> None:
+    with run_server(alice_node) as server:
+        alice_node.kill()
+        result = server.call_tool("read_inbox")
+        alice_node.start()
+        assert "error" in result
+
+
 def test_long_reply_is_delivered_once_its_last_part_is_read(alice_node: Node, peer: Peer) -> None:
     with run_server(alice_node) as server:
         call_id = server.start_call("send_request", to=peer.address, text="", wait_seconds=50)

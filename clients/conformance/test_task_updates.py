@@ -172,6 +172,14 @@ def test_unread_input_takes_no_slot_and_is_not_delivered(
     assert task.get_outcome(input_id).get("failure", {}).get("reason") == "task_ended"
 
 
+def answer_question(task: RemoteTask) -> bool:
+    """Answers the open question of an interview, and returns whether the task has a result."""
+    details = task.get_details()
+    if question := details.get("question"):
+        task.send_update({"first": "no", "second": "yes"}[question["payload"]["text"]])
+    return "result" in details
+
+
 def test_redelivered_task_skips_the_answer_to_an_earlier_attempt(
     bob: Driver, alice_node: Node, bob_node: Node, start_driver: Callable[..., Driver]
 ) -> None:
@@ -183,17 +191,26 @@ def test_redelivered_task_skips_the_answer_to_an_earlier_attempt(
     bob.kill()
     skipped_id = task.send_update("yes")
     start_driver("bob", bob_node.environment).start_server(redeliver=True)
-
-    def answer_question() -> bool:
-        details = task.get_details()
-        if question := details.get("question"):
-            task.send_update({"first": "no", "second": "yes"}[question["payload"]["text"]])
-        return "result" in details
-
-    wait_until(answer_question)
+    wait_until(lambda: answer_question(task))
     assert task.wait_for_result() == "no,yes"
     wait_until(lambda: task.get_outcome(skipped_id)["state"] != "pending")
     assert task.get_outcome(skipped_id).get("failure", {}).get("reason") == "task_ended"
+
+
+def test_redelivered_task_does_not_take_a_correction_as_its_answer(
+    bob: Driver, alice_node: Node, bob_node: Node, start_driver: Callable[..., Driver]
+) -> None:
+    bob.start_server(lease_ms=3000, redeliver=True)
+    task = open_task(alice_node, bob.address, "interview")
+    task.wait_for_question("first")
+    task.send_update("no")
+    task.wait_for_question("second")
+    bob.kill()
+    task.send_update("maybe")
+    task.send_update("correction")
+    start_driver("bob", bob_node.environment).start_server(redeliver=True)
+    wait_until(lambda: answer_question(task))
+    assert task.wait_for_result() == "no,yes"
 
 
 def test_only_the_first_input_after_a_question_is_its_answer(alice: Driver, bob_node: Node) -> None:

@@ -17,6 +17,8 @@ import {
 /** The time between a waiting reader's queries: while a message is due, and otherwise. */
 const DUE_QUERY_DELAY_MS = 1000;
 const IDLE_QUERY_DELAY_MS = 5000;
+/** Further input that follows a skipped answer is skipped too. */
+const MAX_DEFERRED_COUNT = 64;
 
 /** How a handle was created. `request` is present for a worker. */
 interface Origin {
@@ -37,7 +39,14 @@ export class Task {
   /** The time at which a waiting reader queries the node. */
   #queryTime: number;
   #questionId?: string;
+  #hasReadQuestion = false;
   readonly #askedIds = new Set<string>();
+  /** The size of `#askedIds` when this side last read an answer. */
+  #answeredCount = 0;
+  /** Whether the last answer that arrived was to an earlier attempt. */
+  #hasSkippedAnswer = false;
+  /** The input that followed a skipped answer. It waits while this attempt awaits an answer. */
+  readonly #deferredInputs: Message[] = [];
   #unconfirmedQuestionCount = 0;
   readonly #retainedIds = new Set<string>();
   readonly id: string;
@@ -81,6 +90,7 @@ export class Task {
       state,
       payload: encodePayload(payload),
       reply_to: options.replyTo ?? this.#questionId,
+      is_follow_up: this.#hasReadQuestion && !(options.replyTo ?? this.#questionId),
     };
     const isAnswer = request.reply_to === this.#questionId;
     if (isAnswer) this.#questionId = undefined;
@@ -157,7 +167,9 @@ export class Task {
     while (!this.#isFinished) {
       let message;
       const queryDelayMs = this.#queryTime - performance.now();
-      if (route.entries.length > 0) {
+      if (!this.#isAwaitingAnswer() && (message = this.#deferredInputs.shift())) {
+        route.router.acknowledgeMessage(this.id, message);
+      } else if (route.entries.length > 0) {
         // An answer can overtake the response that tells the question's id.
         if (this.#origin.request?.redelivered && this.#unconfirmedQuestionCount > 0) {
           await route.waitForChange();
@@ -167,6 +179,7 @@ export class Task {
       else message = await this.#queryMessage(maySkip);
       if (message && route.recordRead(message)) {
         if (isQuestion(message.task?.state)) this.#questionId = message.id;
+        this.#hasReadQuestion ||= isQuestion(message.task?.state);
         this.#recordState(message.task?.state);
         return message;
       }
@@ -187,10 +200,22 @@ export class Task {
       return message;
     }
     const isForeign = hasAsked && replyTo && !this.#askedIds.has(replyTo);
-    // A skipped answer stays claimed, and is released with the unread input.
-    if (request?.redelivered && isForeign) return undefined;
+    const isSkipped = Boolean(request?.redelivered && isForeign);
+    if (replyTo) {
+      this.#hasSkippedAnswer = isSkipped;
+      // A skipped answer stays claimed, and is released with the unread input.
+      if (isSkipped) return undefined;
+      this.#answeredCount = this.#askedIds.size;
+    } else if (this.#hasSkippedAnswer && this.#isAwaitingAnswer() && !message.task?.state) {
+      if (this.#deferredInputs.length < MAX_DEFERRED_COUNT) this.#deferredInputs.push(message);
+      return undefined;
+    }
     router.acknowledgeMessage(this.id, message);
     return message;
+  }
+
+  #isAwaitingAnswer(): boolean {
+    return this.#unconfirmedQuestionCount > 0 || this.#answeredCount < this.#askedIds.size;
   }
 
   /** Returns the question or the result that the node keeps, unless updates precede it. */

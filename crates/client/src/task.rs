@@ -1,6 +1,6 @@
 //! One side of a task.
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -19,6 +19,8 @@ const DUE_QUERY_DELAY: Duration = Duration::from_secs(1);
 const IDLE_QUERY_DELAY: Duration = Duration::from_secs(5);
 /// Each half holds the most claims that a node gives one consumer, and so can offer again.
 const READ_ID_CAPACITY: usize = 4 * limits::MAX_BATCH_ITEMS;
+/// Further input that follows a skipped answer is skipped too.
+const MAX_DEFERRED_COUNT: usize = 64;
 
 /// The requester's or the worker's handle of a task. Clones share the received updates.
 #[derive(Clone)]
@@ -61,9 +63,22 @@ struct Reader {
 struct Questions {
     /// The last question that was read, until it is answered.
     last_read_id: Option<MessageId>,
+    has_read_question: bool,
     asked_ids: HashSet<MessageId>,
+    /// The length of `asked_ids` when this side last read an answer.
+    answered_count: usize,
+    /// Whether the last answer that arrived was to an earlier attempt.
+    has_skipped_answer: bool,
+    /// The input that followed a skipped answer. It waits while this attempt awaits an answer.
+    deferred_inputs: VecDeque<ReceivedMessage>,
     /// The input that was read before the first question, and is not yet acknowledged.
     retained_ids: HashSet<MessageId>,
+}
+
+impl Questions {
+    fn is_awaiting_answer(&self) -> bool {
+        self.answered_count < self.asked_ids.len()
+    }
 }
 
 impl Task {
@@ -115,6 +130,8 @@ impl Task {
         let answered_id = (lock_mutex(&self.0.questions).last_read_id)
             .take_if(|id| request.reply_to.is_none_or(|reply_to| reply_to == *id));
         request.reply_to = request.reply_to.or(answered_id);
+        request.is_follow_up |=
+            request.reply_to.is_none() && lock_mutex(&self.0.questions).has_read_question;
         let retry_timeout = match self.0.origin {
             Origin::Worker { deadline, attempt, .. } => {
                 request.attempt = Some(attempt);
@@ -231,7 +248,9 @@ impl Task {
             {
                 reader.read_ids.insert(message.id, ());
                 if is_question(message.task_state()) {
-                    lock_mutex(&self.0.questions).last_read_id = Some(message.id);
+                    let mut questions = lock_mutex(&self.0.questions);
+                    (questions.last_read_id, questions.has_read_question) =
+                        (Some(message.id), true);
                 }
                 self.record_state(message.task_state());
                 return Ok(Some(message));
@@ -245,6 +264,9 @@ impl Task {
         reader: &mut Reader,
         may_skip: bool,
     ) -> Result<Option<ReceivedMessage>> {
+        if let Some(message) = self.take_deferred_input() {
+            return Ok(Some(message));
+        }
         let (query_time, has_ended) = (reader.query_time, reader.has_ended);
         let wait_for_message = async {
             match reader.route.wait_for_message().await {
@@ -274,12 +296,23 @@ impl Task {
         Ok(reader.route.take_message().filter(|message| self.accept_message(message)))
     }
 
+    fn take_deferred_input(&self) -> Option<ReceivedMessage> {
+        let mut questions = lock_mutex(&self.0.questions);
+        if questions.is_awaiting_answer() || !self.0.unconfirmed_questions.is_closed() {
+            return None;
+        }
+        let message = questions.deferred_inputs.pop_front()?;
+        self.0.router.acknowledge_message(self.0.id, message.id);
+        Some(message)
+    }
+
     /// Settles a message that is being read, and returns whether the application gets it.
     ///
     /// With `redeliver`, input that precedes a worker's first question stays claimed until the handler
     /// ends, so that the next attempt gets it too. That attempt asks again, and skips earlier answers.
     fn accept_message(&self, message: &ReceivedMessage) -> bool {
-        let Questions { asked_ids, retained_ids, .. } = &mut *lock_mutex(&self.0.questions);
+        let mut questions = lock_mutex(&self.0.questions);
+        let Questions { asked_ids, retained_ids, .. } = &mut *questions;
         let redelivers = matches!(self.0.origin, Origin::Worker { redelivers: true, .. });
         if redelivers && asked_ids.is_empty() && message.reply_to.is_none() {
             retained_ids.insert(message.id);
@@ -288,6 +321,20 @@ impl Task {
         let is_accepted = !matches!(self.0.origin, Origin::Worker { is_redelivered: true, .. })
             || asked_ids.is_empty()
             || message.reply_to.is_none_or(|id| asked_ids.contains(&id));
+        if message.reply_to.is_some() {
+            questions.has_skipped_answer = !is_accepted;
+            if is_accepted {
+                questions.answered_count = questions.asked_ids.len();
+            }
+        } else if questions.has_skipped_answer
+            && questions.is_awaiting_answer()
+            && message.task_state().is_none()
+        {
+            if questions.deferred_inputs.len() < MAX_DEFERRED_COUNT {
+                questions.deferred_inputs.push_back(message.clone());
+            }
+            return false;
+        }
         // A skipped answer stays claimed, and is released with the unread input.
         if is_accepted {
             self.0.router.acknowledge_message(self.0.id, message.id);

@@ -22,6 +22,7 @@ pub const MIGRATIONS: &[Migration] = &[
     inbox_migrations::ADD_UNFINISHED_IDENTITIES,
     inbox_migrations::ADD_FINISHED_IDENTITIES,
     inbox_migrations::KEY_DEAD_LETTERS_BY_SEND,
+    task_migrations::ADD_SUPERSEDED_QUESTIONS,
     inbox_migrations::KEY_RESULTS_BY_TASK,
     inbox_migrations::COPY_PRUNED_UNTIL,
 ];

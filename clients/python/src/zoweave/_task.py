@@ -14,6 +14,8 @@ _QUESTION_STATES = frozenset({"input_required", "auth_required"})
 # Seconds between a waiting reader's queries: while a message is due, and otherwise.
 _DUE_QUERY_DELAY = 1
 _IDLE_QUERY_DELAY = 5
+# Further input that follows a skipped answer is skipped too.
+_MAX_DEFERRED_COUNT = 64
 
 
 class AsyncTask:
@@ -29,6 +31,7 @@ class AsyncTask:
         # The event loop's time at which a waiting reader queries the node.
         self._query_time = 0.0 if is_resumed else None
         self._question_id: str | None = None
+        self._has_read_question = False
         self._retry_deadline = 0.0
         # The node has reported the task's end.
         self._has_ended = False
@@ -55,6 +58,8 @@ class AsyncTask:
             answered_id, self._question_id = self._question_id, None
         if question_id := reply_to or answered_id:
             request["reply_to"] = question_id
+        elif self._has_read_question:
+            request["is_follow_up"] = True
         try:
             await self._submit_update(request, headers or {})
         except BaseException:
@@ -96,7 +101,7 @@ class AsyncTask:
         route = self._route
         while not self.is_finished:
             route.has_changed.clear()
-            if route.messages:
+            if self._has_readable_message():
                 message = await self._take_message()
             elif route.error and not (may_skip and route.has_overflowed):
                 raise route.error
@@ -110,10 +115,13 @@ class AsyncTask:
                 message = await self._query_message(may_skip)
             if message and route.record_read(message):
                 if message.task_state in _QUESTION_STATES:
-                    self._question_id = message.id
+                    self._question_id, self._has_read_question = message.id, True
                 self._record_state(message.task_state)
                 return message
         return None
+
+    def _has_readable_message(self) -> bool:
+        return bool(self._route.messages)
 
     async def _take_message(self) -> Message | None:
         message = self._route.take_message()
@@ -189,6 +197,12 @@ class WorkerTask(AsyncTask):
         self._is_redelivered = request.redelivered
         self._attempt = request.attempt
         self._asked_ids: set[str] = set()
+        # The length of _asked_ids when this side last read an answer.
+        self._answered_count = 0
+        # Whether the last answer that arrived was to an earlier attempt.
+        self._has_skipped_answer = False
+        # The input that followed a skipped answer. It waits while this attempt awaits an answer.
+        self._deferred_inputs: list[Message] = []
         self._unconfirmed_question_count = 0
         self._retained_ids: set[str] = set()
 
@@ -205,21 +219,37 @@ class WorkerTask(AsyncTask):
             self._unconfirmed_question_count -= 1
             self._route.has_changed.set()
 
+    def _is_awaiting_answer(self) -> bool:
+        return self._answered_count < len(self._asked_ids)
+
+    def _has_due_input(self) -> bool:
+        return bool(self._deferred_inputs) and not self._is_awaiting_answer()
+
+    def _has_readable_message(self) -> bool:
+        return self._has_due_input() or super()._has_readable_message()
+
     async def _take_message(self) -> Message | None:
         route = self._route
         if self._is_redelivered and self._unconfirmed_question_count:
             # An answer can overtake the response that tells the question's id.
             await route.has_changed.wait()
             return None
-        message = route.take_message()
+        message = self._deferred_inputs.pop(0) if self._has_due_input() else route.take_message()
         if route.router.consumer.redelivers and not (self._asked_ids or message.reply_to):
             self._retained_ids.add(message.id)
             return message
         is_foreign = (
             self._asked_ids and message.reply_to and message.reply_to not in self._asked_ids
         )
-        if self._is_redelivered and is_foreign:
-            # It stays claimed, and is released with the unread input.
+        if message.reply_to:
+            self._has_skipped_answer = bool(self._is_redelivered and is_foreign)
+            if self._has_skipped_answer:
+                # It stays claimed, and is released with the unread input.
+                return None
+            self._answered_count = len(self._asked_ids)
+        elif self._has_skipped_answer and self._is_awaiting_answer() and not message.task_state:
+            if len(self._deferred_inputs) < _MAX_DEFERRED_COUNT:
+                self._deferred_inputs.append(message)
             return None
         route.router.acknowledge_message(self.id, message)
         return message

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde::Deserialize;
 use serde::de::value::{Error as NameError, StrDeserializer};
 use zoweave_client::types::{
-    Name, OpenTaskRequest, TaskId, TaskInfo, TaskState, UpdateTaskRequest,
+    MessageId, Name, OpenTaskRequest, TaskId, TaskInfo, TaskState, UpdateTaskRequest,
 };
-use zoweave_client::{Agent, Client, to_milliseconds};
+use zoweave_client::{Agent, Client, Task, generate_name, to_milliseconds};
 use zoweave_runtime::process::listen_for_stop_signal;
 
 use super::payload::{PayloadArguments, print_message};
@@ -29,9 +29,19 @@ pub enum TaskCommand {
         /// working, input_required, auth_required, completed, failed, canceled or rejected
         #[arg(long, value_parser = parse_state)]
         state: Option<TaskState>,
+        /// The id of the question that the update answers [default: the last one that was read]
+        #[arg(long, value_name = "MESSAGE_ID")]
+        reply_to: Option<MessageId>,
+        #[command(flatten)]
+        key: KeyArguments,
     },
     /// Cancel a task
-    Cancel(TaskArguments),
+    Cancel {
+        #[command(flatten)]
+        task: TaskArguments,
+        #[command(flatten)]
+        key: KeyArguments,
+    },
     /// Show one task
     Show(TaskArguments),
     /// List tasks
@@ -64,22 +74,33 @@ pub struct TaskArguments {
     agent: Option<Name>,
 }
 
+#[derive(Debug, clap::Args)]
+pub struct KeyArguments {
+    /// Repeating the command with the same key sends nothing new [default: a random key]
+    #[arg(long, value_name = "KEY")]
+    idempotency_key: Option<String>,
+    /// An earlier command with this key may have reached the node
+    #[arg(long, requires = "idempotency_key")]
+    retry: bool,
+}
+
 impl TaskCommand {
     pub async fn run(self, client: Client, output: Output) -> Result<()> {
         match self {
             Self::Open(arguments) => open_task(client, output, arguments).await,
-            Self::Update { task, payload, state } => {
+            Self::Update { task, payload, state, reply_to, key } => {
                 let request = UpdateTaskRequest {
                     state,
+                    reply_to,
                     payload: payload.read_payload()?,
                     ..Default::default()
                 };
-                task.update_task(&client, output, request).await
+                task.update_task(&client, output, request, key).await
             }
-            Self::Cancel(task) => {
+            Self::Cancel { task, key } => {
                 let request =
                     UpdateTaskRequest { state: Some(TaskState::Canceled), ..Default::default() };
-                task.update_task(&client, output, request).await
+                task.update_task(&client, output, request, key).await
             }
             Self::Show(arguments) => {
                 let agent = arguments.find_agent(&client).await?;
@@ -111,8 +132,18 @@ impl TaskArguments {
         client: &Client,
         output: Output,
         request: UpdateTaskRequest,
+        KeyArguments { idempotency_key, retry }: KeyArguments,
     ) -> Result<()> {
-        let change = client.update_task(&self.find_agent(client).await?, self.id, &request).await?;
+        let key = idempotency_key.unwrap_or_else(|| generate_name().to_string());
+        let request = UpdateTaskRequest { idempotency_key: Some(key.clone()), retry, ..request };
+        let agent = self.find_agent(client).await?;
+        let change = client.update_task(&agent, self.id, &request).await.map_err(|error| {
+            if error.may_have_been_applied() {
+                anyhow!("{error}; to repeat this command, add `--idempotency-key {key} --retry`")
+            } else {
+                error.into()
+            }
+        })?;
         output.print(&change, format_args!("{} {}", change.task.id, change.task.state))
     }
 }
@@ -131,12 +162,31 @@ async fn open_task(client: Client, output: Output, arguments: OpenArguments) -> 
         return output.print(&change, change.task.id);
     }
     let agent = Agent::new(client.clone(), client.get_agent(&from).await?);
-    let result = follow_task(&agent, output, request).await;
-    result.and(agent.close().await.map_err(Into::into))
+    let task = agent.open_task(request).await?;
+    let (first_signal, cancellation_signal) =
+        (listen_for_stop_signal()?, listen_for_stop_signal()?);
+    let follow_and_close = async {
+        let result = follow_task(&agent, &task, output, cancellation_signal).await;
+        result.and(agent.close().await.map_err(Into::into))
+    };
+    let wait_for_second_signal = async {
+        first_signal.await;
+        listen_for_stop_signal()?.await;
+        Err(anyhow!("the task may still run; end it with `zoweave task cancel {}`", task.id()))
+    };
+    tokio::select! {
+        biased;
+        result = follow_and_close => result,
+        result = wait_for_second_signal => result,
+    }
 }
 
-async fn follow_task(agent: &Agent, output: Output, request: OpenTaskRequest) -> Result<()> {
-    let task = agent.open_task(request).await?;
+async fn follow_task(
+    agent: &Agent,
+    task: &Task,
+    output: Output,
+    cancellation_signal: impl Future<Output = ()>,
+) -> Result<()> {
     let print_updates = async {
         let mut state = TaskState::Submitted;
         while let Some(message) = task.receive_update().await? {
@@ -148,7 +198,10 @@ async fn follow_task(agent: &Agent, output: Output, request: OpenTaskRequest) ->
     let subject = format!("the worker to finish task {}; Ctrl-C cancels it", task.id());
     let state = tokio::select! {
         state = report_delay(agent.client(), &subject, print_updates) => state?,
-        () = listen_for_stop_signal()? => task.cancel().await.map(|()| TaskState::Canceled)?,
+        () = cancellation_signal => {
+            report_delay(agent.client(), "the cancellation; Ctrl-C exits", task.cancel()).await?;
+            TaskState::Canceled
+        }
     };
     ensure!(state == TaskState::Completed, "task {} ended as {state}", task.id());
     Ok(())

@@ -69,9 +69,13 @@ pub struct UpdateTaskRequest {
     pub payload: Payload,
     #[serde(skip_serializing_if = "Headers::is_empty")]
     pub headers: Headers,
-    /// The id of the worker's question that the update answers. By default, the open question.
+    /// The id of the worker's question that the update answers. By default, the last unanswered one
+    /// that a consumer has received, or else the open one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reply_to: Option<MessageId>,
+    /// The update follows an answer and answers no question, so `reply_to` has no default.
+    #[serde(skip_serializing_if = "is_default")]
+    pub is_follow_up: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub idempotency_key: Option<String>,
     /// Must be true if an earlier call with this `idempotency_key` may have reached the node.

@@ -6,15 +6,18 @@ use std::collections::{HashSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
+use futures_util::TryStreamExt;
+use futures_util::stream::FuturesUnordered;
 use rmcp::model::RequestId;
 use serde_json::Value;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use zoweave_client::types::{
-    AgentId, ApiError, ErrorCode, MessageId, Name, ReceivedMessage, Settlement, TaskId,
+    AgentId, ApiError, ErrorCode, MessageId, Name, ReceivedMessage, Settlement, TaskId, TaskState,
 };
 use zoweave_client::{Agent, Error, Result, generate_name, to_milliseconds};
+use zoweave_types::collections::Cache;
 
 use super::claims::{Claim, Claimer, LEASE};
 use super::content::{describe_message, is_last_part};
@@ -34,6 +37,12 @@ const LATE_REPLY_INTERVAL: Duration = Duration::from_millis(250);
 const LATE_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a reply's acknowledgement waits for a cancellation that has crossed the call's result.
 const CANCELLATION_DELAY: Duration = Duration::from_secs(1);
+/// A later cancellation has not crossed its call's result: clients also cancel finished calls.
+const MAX_CROSSING_DELAY: Duration = Duration::from_secs(2);
+/// How long a running node may take to answer a query.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// For a task beyond this count, the node determines the question that an update answers.
+const QUESTION_CAPACITY: usize = 4096;
 
 pub(super) struct Inbox {
     agent: Agent,
@@ -45,22 +54,37 @@ pub(super) struct Inbox {
     /// One read claims at a time, so that together they keep to the limit.
     read_lock: tokio::sync::Mutex<()>,
     messages: Mutex<Messages>,
+    /// Wakes the open read when a message becomes [`Visibility::Cancelled`].
+    cancellation: Notify,
 }
 
-#[derive(Default)]
 struct Messages {
     unacknowledged: Vec<HeldMessage>,
     /// Each message is paired with its handle.
     recent: VecDeque<(String, ReceivedMessage)>,
     awaited_queues: HashSet<Name>,
+    /// For each task, the last question that the model has read, or `None` once it is answered.
+    read_questions: Cache<TaskId, Option<MessageId>>,
 }
 
 struct HeldMessage {
     handle: String,
     claim: Claim,
-    /// The tool call that returned the message.
-    call_id: RequestId,
+    visibility: Visibility,
     kind: Kind,
+}
+
+/// Whether the client has the result that contained a message.
+#[derive(PartialEq)]
+enum Visibility {
+    Returned {
+        call_id: RequestId,
+        returned_at: Instant,
+    },
+    /// The client may have discarded the result, so the next read repeats the message.
+    Cancelled,
+    /// The client has used the handle.
+    Confirmed,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -81,8 +105,13 @@ pub(super) struct AwaitedQueue<'a> {
 
 impl Inbox {
     pub fn start(agent: &Agent, stop: CancellationToken) -> Arc<Self> {
-        let (claimer, (read_lock, messages)) =
-            (Claimer::new(agent.clone(), stop.clone()), Default::default());
+        let (claimer, read_lock) = (Claimer::new(agent.clone(), stop.clone()), Default::default());
+        let messages = Mutex::new(Messages {
+            unacknowledged: Vec::new(),
+            recent: VecDeque::new(),
+            awaited_queues: HashSet::new(),
+            read_questions: Cache::new(QUESTION_CAPACITY),
+        });
         let own_queue_prefix = format!("{REPLY_QUEUE_PREFIX}{}", generate_handle());
         let inbox = Arc::new(Self {
             agent: agent.clone(),
@@ -92,6 +121,7 @@ impl Inbox {
             stop,
             read_lock,
             messages,
+            cancellation: Notify::new(),
         });
         // The node fails tasks as `no_consumer` unless it knows that the agent reads this queue.
         let (reader, deadline) = (inbox.clone(), Instant::now());
@@ -115,16 +145,36 @@ impl Inbox {
         if limit == 0 {
             return Ok(Vec::new());
         }
-        let late_replies = tokio::time::timeout_at(deadline, self.claim_late_replies(limit)).await;
-        let mut claims = late_replies.unwrap_or(Ok(Vec::new()))?;
+        let claims = tokio::select! {
+            biased;
+            descriptions = self.wait_for_cancelled_messages(limit, context) => return descriptions,
+            claims = self.claim_messages(limit, deadline) => claims?,
+            () = tokio::time::sleep_until(deadline) => Vec::new(),
+        };
         if claims.is_empty() {
-            claims = tokio::select! {
-                claims = self.claimer.claim_messages(None, limit, deadline) => claims?,
-                claims = self.wait_for_late_replies(limit) => claims?,
-            };
+            self.probe_node().await?;
         }
         let hold_message = |claim| Ok(self.hold_message(claim, Kind::InboxMessage, context)?.1);
         claims.into_iter().map(hold_message).collect()
+    }
+
+    /// Fails unless the node answers.
+    pub async fn probe_node(&self) -> Result<()> {
+        let query = self.agent.client().get_agent(self.agent.name());
+        let result = tokio::time::timeout(PROBE_TIMEOUT, query).await;
+        result.unwrap_or(Err(Error::Timeout { timeout: PROBE_TIMEOUT })).map(drop)
+    }
+
+    /// Returns `Some(None)` if the model has answered the last question that it has read.
+    pub fn get_read_question(&self, task_id: TaskId) -> Option<Option<MessageId>> {
+        self.lock_messages().read_questions.get(&task_id).copied()
+    }
+
+    pub fn record_answer(&self, task_id: TaskId, question_id: Option<MessageId>) {
+        let questions = &mut self.lock_messages().read_questions;
+        if questions.get(&task_id).copied() == Some(question_id) {
+            questions.insert(task_id, None);
+        }
     }
 
     pub fn create_reply_queue(&self) -> AwaitedQueue<'_> {
@@ -167,7 +217,9 @@ impl Inbox {
             let inbox = self.clone();
             tokio::spawn(async move {
                 tokio::time::sleep(CANCELLATION_DELAY).await;
-                inbox.acknowledge_messages(&[handle]);
+                inbox.acknowledge_matches(|held| {
+                    held.handle == handle && held.kind == Kind::ReadReply
+                });
             });
         }
         Ok(description)
@@ -177,13 +229,32 @@ impl Inbox {
     pub fn add_message(&self, message: ReceivedMessage) -> Value {
         let handle = generate_handle();
         let description = describe_message(&handle, &message, 0);
-        self.lock_messages().add_recent(handle, message);
+        let mut messages = self.lock_messages();
+        messages.record_question(&message);
+        messages.add_recent(handle, message);
         description
     }
 
     /// A cancellation can cross the result of its call, and the client then discards that result.
-    pub fn release_messages_of_call(&self, call_id: &RequestId) {
-        self.lock_messages().unacknowledged.retain(|held| held.call_id != *call_id);
+    /// The client may also have kept it, so the handles stay valid.
+    pub fn handle_cancellation(&self, cancelled_id: &RequestId) {
+        for held in &mut self.lock_messages().unacknowledged {
+            if let Visibility::Returned { call_id, returned_at } = &held.visibility
+                && call_id == cancelled_id
+                && returned_at.elapsed() < MAX_CROSSING_DELAY
+            {
+                (held.visibility, held.kind) = (Visibility::Cancelled, Kind::InboxMessage);
+                self.cancellation.notify_one();
+            }
+        }
+    }
+
+    /// Records that the client has passed `handle` to a tool, and so has seen its message.
+    pub fn confirm_handle(&self, handle: &str) {
+        let mut messages = self.lock_messages();
+        if let Some(held) = messages.unacknowledged.iter_mut().find(|held| held.handle == handle) {
+            held.visibility = Visibility::Confirmed;
+        }
     }
 
     pub fn list_unacknowledged_handles(&self) -> Vec<String> {
@@ -206,8 +277,12 @@ impl Inbox {
     }
 
     pub fn acknowledge_messages(&self, handles: &[String]) {
+        self.acknowledge_matches(|held| handles.contains(&held.handle));
+    }
+
+    fn acknowledge_matches(&self, is_match: impl Fn(&mut HeldMessage) -> bool) {
         let mut messages = self.lock_messages();
-        let matches = messages.unacknowledged.extract_if(.., |held| handles.contains(&held.handle));
+        let matches = messages.unacknowledged.extract_if(.., is_match);
         for HeldMessage { handle, claim, .. } in matches.collect::<Vec<_>>() {
             messages.add_recent(handle, claim.message.clone());
             claim.settle(Settlement::Acknowledge);
@@ -217,27 +292,93 @@ impl Inbox {
     /// Rejects what the model read and did not acknowledge, since it may have acted on that.
     pub async fn close(&self) -> Result<()> {
         self.stop.cancel();
-        for HeldMessage { claim, kind, .. } in self.lock_messages().unacknowledged.drain(..) {
+        for HeldMessage { claim, kind, visibility, .. } in
+            self.lock_messages().unacknowledged.drain(..)
+        {
+            if visibility == Visibility::Cancelled {
+                continue;
+            }
             let is_read = kind == Kind::ReadReply;
             claim.settle(if is_read { Settlement::Acknowledge } else { Settlement::Reject });
         }
         self.claimer.close().await
     }
 
-    async fn wait_for_late_replies(&self, limit: usize) -> Result<Vec<Claim>> {
+    /// Repeats the messages of results that the client may have discarded, under their handles.
+    async fn wait_for_cancelled_messages(
+        &self,
+        limit: usize,
+        context: &CallContext,
+    ) -> Result<Vec<Value>> {
+        let repeat_message = |held: &mut HeldMessage| {
+            held.visibility = self.build_visibility(context)?;
+            held.claim.message.redelivered = true;
+            Ok(describe_message(&held.handle, &held.claim.message, 0))
+        };
         loop {
-            tokio::time::sleep(LATE_REPLY_INTERVAL).await;
-            let claims = self.claim_late_replies(limit).await?;
-            if !claims.is_empty() {
-                return Ok(claims);
+            let descriptions = (self.lock_messages().unacknowledged.iter_mut())
+                .filter(|held| held.visibility == Visibility::Cancelled)
+                .take(limit)
+                .map(repeat_message)
+                .collect::<Result<Vec<_>>>()?;
+            if !descriptions.is_empty() {
+                return Ok(descriptions);
             }
+            self.cancellation.notified().await;
         }
     }
 
-    /// Claims the waiting replies to requests that were cancelled or timed out. The call of
+    /// Late replies precede other messages, but delay them only briefly: a listed reply may be
+    /// unclaimable, for example while its sender has no current notice.
+    async fn claim_messages(&self, limit: usize, deadline: Instant) -> Result<Vec<Claim>> {
+        let queues = self.list_late_reply_queues(limit).await?;
+        let has_late_replies = !queues.is_empty();
+        let claim_other_messages = async {
+            if has_late_replies {
+                tokio::time::sleep(LATE_REPLY_INTERVAL).await;
+            }
+            self.claimer.claim_messages(None, limit, deadline).await
+        };
+        tokio::select! {
+            claims = claim_other_messages => claims,
+            claims = self.wait_for_late_replies(queues, limit) => claims,
+        }
+    }
+
+    async fn wait_for_late_replies(
+        &self,
+        mut queues: Vec<Name>,
+        limit: usize,
+    ) -> Result<Vec<Claim>> {
+        loop {
+            let claims = self.claim_late_replies(queues).await?;
+            if !claims.is_empty() {
+                return Ok(claims);
+            }
+            tokio::time::sleep(LATE_REPLY_INTERVAL).await;
+            queues = self.list_late_reply_queues(limit).await?;
+        }
+    }
+
+    /// Claims one reply from each of `queues`. After a claim it waits only briefly for the next.
+    async fn claim_late_replies(&self, queues: Vec<Name>) -> Result<Vec<Claim>> {
+        let (mut claims, mut deadline) = (Vec::new(), Instant::now() + LATE_REPLY_TIMEOUT);
+        let mut polls: FuturesUnordered<_> = (queues.into_iter())
+            .map(|queue| self.claimer.claim_messages(Some(queue), 1, deadline))
+            .collect();
+        while let Ok(result) = tokio::time::timeout_at(deadline, polls.try_next()).await
+            && let Some(new_claims) = result?
+        {
+            claims.extend(new_claims);
+            deadline = Instant::now() + LATE_REPLY_INTERVAL;
+        }
+        Ok(claims)
+    }
+
+    /// Lists the queues with a reply to a request that was cancelled or timed out. The call of
     /// another server counts as ended once it has left its reply unclaimed for [`LEASE`], or since
     /// before this server started.
-    async fn claim_late_replies(&self, limit: usize) -> Result<Vec<Claim>> {
+    async fn list_late_reply_queues(&self, limit: usize) -> Result<Vec<Name>> {
         let mut queues = self.agent.list_queues().await?;
         let min_foreign_age_ms = to_milliseconds(LEASE.min(self.started_at.elapsed()));
         queues.retain(|info| {
@@ -250,10 +391,15 @@ impl Inbox {
             info.oldest_age_ms >= to_milliseconds(LATE_REPLY_INTERVAL)
                 && info.queue.as_ref().is_some_and(is_abandoned)
         });
-        let deadline = Instant::now() + LATE_REPLY_TIMEOUT;
-        let claims = (queues.into_iter().take(limit))
-            .map(|info| self.claimer.claim_messages(info.queue, 1, deadline));
-        Ok(try_join_all(claims).await?.into_iter().flatten().collect())
+        Ok(queues.into_iter().filter_map(|info| info.queue).take(limit).collect())
+    }
+
+    /// Fails if the call has ended.
+    fn build_visibility(&self, context: &CallContext) -> Result<Visibility> {
+        if context.ct.is_cancelled() || self.stop.is_cancelled() {
+            return Err(Error::Closed);
+        }
+        Ok(Visibility::Returned { call_id: context.id.clone(), returned_at: Instant::now() })
     }
 
     /// Returns the handle and the description, or releases the message if the call has ended.
@@ -263,19 +409,27 @@ impl Inbox {
         kind: Kind,
         context: &CallContext,
     ) -> Result<(String, Value)> {
-        let (handle, call_id) = (generate_handle(), context.id.clone());
+        let handle = generate_handle();
         let description = describe_message(&handle, &claim.message, 0);
         let mut messages = self.lock_messages();
-        if context.ct.is_cancelled() || self.stop.is_cancelled() {
-            return Err(Error::Closed);
-        }
-        messages.unacknowledged.push(HeldMessage { handle: handle.clone(), claim, call_id, kind });
+        let visibility = self.build_visibility(context)?;
+        messages.record_question(&claim.message);
+        messages.unacknowledged.push(HeldMessage {
+            handle: handle.clone(),
+            claim,
+            visibility,
+            kind,
+        });
         Ok((handle, description))
     }
 
     fn list_handles(&self, is_match: impl Fn(&&HeldMessage) -> bool) -> Vec<String> {
         let messages = self.lock_messages();
-        messages.unacknowledged.iter().filter(is_match).map(|held| held.handle.clone()).collect()
+        (messages.unacknowledged.iter())
+            .filter(|held| held.visibility != Visibility::Cancelled)
+            .filter(is_match)
+            .map(|held| held.handle.clone())
+            .collect()
     }
 
     fn lock_messages(&self) -> MutexGuard<'_, Messages> {
@@ -290,6 +444,14 @@ impl Drop for AwaitedQueue<'_> {
 }
 
 impl Messages {
+    fn record_question(&mut self, message: &ReceivedMessage) {
+        if let Some(task) = message.task
+            && matches!(task.state, Some(TaskState::InputRequired | TaskState::AuthRequired))
+        {
+            self.read_questions.insert(task.id, Some(message.id));
+        }
+    }
+
     fn add_recent(&mut self, handle: String, message: ReceivedMessage) {
         self.recent.push_front((handle, message));
         self.recent.truncate(RECENT_MESSAGE_COUNT);

@@ -127,7 +127,7 @@ impl ServerHandler for McpServer {
         _: NotificationContext<RoleServer>,
     ) {
         if let Some(call_id) = notification.request_id {
-            self.inbox.release_messages_of_call(&call_id);
+            self.inbox.handle_cancellation(&call_id);
         }
     }
 

@@ -1,11 +1,14 @@
 //! Tools for both sides of a task. The peer's updates arrive in the inbox.
 
+use std::time::Duration;
+
 use rmcp::handler::server::wrapper::Parameters;
 use rmcp::schemars::{self, JsonSchema};
 use rmcp::{tool, tool_router};
 use serde::Deserialize;
 use serde_json::json;
-use zoweave_client::types::{OpenTaskRequest, TaskState, UpdateTaskRequest};
+use zoweave_client::generate_name;
+use zoweave_client::types::{ApiError, ErrorCode, OpenTaskRequest, TaskState, UpdateTaskRequest};
 
 use super::McpServer;
 use super::tool::{
@@ -13,6 +16,8 @@ use super::tool::{
 };
 
 const MAX_LISTED_TASK_COUNT: usize = 100;
+/// How long an update waits for a running node, which needs its hub to confirm the update.
+const UPDATE_TIMEOUT: Duration = Duration::from_secs(40);
 
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -45,12 +50,32 @@ struct UpdateArguments {
     /// Send the text as a JSON value.
     #[serde(default)]
     is_json: bool,
+    /// The handle of the question that the text answers. By default, the last one that you read.
+    question_handle: Option<String>,
+    /// A unique string. Repeating the call with the same key sends no second update.
+    idempotency_key: Option<String>,
 }
 
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct GetArguments {
     task_id: String,
+}
+
+impl McpServer {
+    /// While the node is down, an update is repeated for as long as any other send.
+    async fn wait_for_update_timeout(&self, idempotency_key: &str) -> ApiError {
+        loop {
+            tokio::time::sleep(UPDATE_TIMEOUT).await;
+            if self.inbox.probe_node().await.is_ok() {
+                let message = format!(
+                    "the update is not confirmed after {UPDATE_TIMEOUT:?}, and the node's hub may be \
+                     unreachable; repeat the call with idempotency_key {idempotency_key:?}"
+                );
+                return ApiError::new(ErrorCode::Timeout, message);
+            }
+        }
+    }
 }
 
 #[tool_router(router = list_task_tools, vis = "pub(super)")]
@@ -83,13 +108,44 @@ impl McpServer {
         Parameters(arguments): Parameters<UpdateArguments>,
         context: CallContext,
     ) -> ToolResult {
-        let UpdateArguments { task_id, state, text, is_json } = arguments;
+        let UpdateArguments { task_id, state, text, is_json, question_handle, idempotency_key } =
+            arguments;
         let (id, payload) = (parse_argument("task_id", &task_id)?, parse_payload(text, is_json)?);
         let headers = extract_trace_context(&context);
-        let request = UpdateTaskRequest { state, payload, headers, ..UpdateTaskRequest::default() };
+        let read_question = self.inbox.get_read_question(id);
+        let reply_to = match question_handle {
+            Some(handle) => {
+                let question = self.inbox.get_message(&handle)?;
+                if question.task.is_none_or(|task| task.id != id) {
+                    let message =
+                        format!("question_handle {handle:?} does not belong to task {id}");
+                    return Err(ApiError::invalid_request(message).into());
+                }
+                self.inbox.confirm_handle(&handle);
+                Some(question.id)
+            }
+            None => read_question.flatten(),
+        };
+        let retry = idempotency_key.is_some();
+        let key = idempotency_key.unwrap_or_else(|| generate_name().to_string());
+        let request = UpdateTaskRequest {
+            state,
+            payload,
+            headers,
+            reply_to,
+            is_follow_up: reply_to.is_none() && read_question.is_some(),
+            idempotency_key: Some(key.clone()),
+            retry,
+            ..UpdateTaskRequest::default()
+        };
         // A parallel read may return messages that this update does not answer.
         let handles = self.inbox.list_task_handles(id);
-        let change = self.agent.submit_task_update(id, request).await?;
+        let change = tokio::select! {
+            biased;
+            change = self.agent.submit_task_update(id, request) => change?,
+            error = self.wait_for_update_timeout(&key) => return Err(error.into()),
+        };
+        self.inbox.record_answer(id, reply_to);
         self.inbox.acknowledge_messages(&handles);
         build_result(json!(change.task))
     }

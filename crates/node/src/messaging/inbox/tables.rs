@@ -239,6 +239,13 @@ impl TaskStream {
         (self.agent, self.task)
     }
 
+    /// Returns whether the message `id` still waits for a consumer.
+    pub fn is_unclaimed(self, store: &Store, id: MessageId) -> bool {
+        store
+            .get(&UNFINISHED, &self.to_message_key(id))
+            .is_some_and(|message| !message.is_claimed())
+    }
+
     pub(super) fn to_message_key(self, id: MessageId) -> InboxKey {
         InboxKey { agent: self.agent, sender: self.sender, id }
     }

@@ -66,6 +66,7 @@ impl Inbox {
                     deadline,
                     queue: message.copy.queue.clone(),
                     last_message: None,
+                    superseded_questions: Vec::new(),
                     run_time_deadline: timeout
                         .map(|timeout| services.expiry_time().run_time + timeout),
                 };

@@ -220,6 +220,7 @@ pub(super) fn open_task(
         deadline,
         queue: reply_queue,
         last_message: None,
+        superseded_questions: Vec::new(),
         run_time_deadline: Some(services.expiry_time().run_time + timeout),
     };
     services.tasks.open_task(services.context, (agent, id), task);
@@ -241,6 +242,10 @@ pub(super) fn update_task(
     let (key, task) = find_task(services, &agent_name, id)?;
     let (agent, state) = (key.0, request.state);
     let part = build_update_part(id, &request)?;
+    let reply_to = match request.reply_to {
+        None if !request.is_follow_up => task.find_read_question(services.store(), key),
+        reply_to => reply_to,
+    };
     let remaining_time = task.deadline.duration_since(services.now().wall);
     let submission = Submission {
         agent,
@@ -258,7 +263,7 @@ pub(super) fn update_task(
         body: MessageBody {
             payload: request.payload,
             headers: request.headers,
-            reply_to: request.reply_to.or(task.last_message),
+            reply_to,
             ..MessageBody::default()
         },
     };
@@ -273,7 +278,7 @@ pub(super) fn update_task(
     check_attempt(services.store(), key, request.attempt)?;
     check_update(services, key, &task, state)?;
     let message = outbox.submit_message(services, submission)?;
-    services.tasks.apply_own_update(services.context, key, part);
+    services.tasks.apply_own_update(services.context, key, part, reply_to);
     require_confirmation(services, agent);
     build_change(services, id, message)
 }

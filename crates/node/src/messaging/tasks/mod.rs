@@ -8,6 +8,7 @@ mod attempts;
 mod commands;
 mod confirmations;
 pub mod migrations;
+mod questions;
 mod submissions;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -63,6 +64,8 @@ pub(super) struct Task {
     pub last_message: Option<MessageId>,
     /// The run time at which the timeout has passed, even if `deadline` is too late.
     pub run_time_deadline: Option<Timestamp>,
+    /// At the requester, the unanswered questions before `last_message`, oldest first.
+    pub superseded_questions: Vec<MessageId>,
 }
 
 impl Task {
@@ -223,18 +226,32 @@ impl Tasks {
             return Err(FailureReason::Rejected);
         }
         if let Some(state) = state {
+            if let Some(task) = self.open.get_mut(&key) {
+                task.supersede_question();
+            }
             let is_kept = role == TaskRole::Requester && state != TaskState::Working;
             self.set_state(context, key, state, reason, is_kept.then_some(id));
         }
         Ok(TaskContext { id: key.1, role, state, reason, deadline })
     }
 
-    /// Applies this side's own update. The requester's answers any open question.
-    fn apply_own_update(&mut self, context: &mut Context, key: TaskKey, part: TaskPart) {
+    /// Applies this side's own update. The requester's answers the question `reply_to`.
+    fn apply_own_update(
+        &mut self,
+        context: &mut Context,
+        key: TaskKey,
+        part: TaskPart,
+        reply_to: Option<MessageId>,
+    ) {
         self.changed_agents.insert(key.0);
-        if let Some(state) = part.state().or_else(|| Some(self.open.get(&key)?.state)) {
-            self.set_state(context, key, state, part.failure_reason(), None);
+        let Some(task) = self.open.get_mut(&key) else { return };
+        if reply_to.is_some_and(|id| task.record_answer(id)) {
+            context.io.store.put(&TASKS, &key, task);
         }
+        let question =
+            task.last_message.filter(|id| part.state().is_none() && reply_to != Some(*id));
+        let state = part.state().unwrap_or(task.state);
+        self.set_state(context, key, state, part.failure_reason(), question);
     }
 
     pub fn cancel_task(&mut self, context: &mut Context, key: TaskKey) {

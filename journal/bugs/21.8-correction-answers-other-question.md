@@ -1,0 +1,38 @@
+# 21.8 A redelivered attempt takes the correction of an earlier answer as its own answer
+
+State: partly fixed
+
+## Found by
+
+An independent model that tested the libraries and gateways.
+
+## Symptom
+
+The requester answered a dead attempt and sent a correction. The next attempt skipped the answer, and read the correction as the
+answer to another question.
+
+## Cause
+
+Since 16.1 only the first input after a question names it, and a worker skips only such input. The node also bound a later input
+to a question that the handle had not read.
+
+## Fix
+
+In all three libraries, input that follows a skipped answer waits while the attempt awaits an answer. The handler gets it when it
+reads with no open question. Skipping it was rejected, since that is bug 16.1. A handle that has read questions, and the MCP
+server, mark other input with `is_follow_up`, which the node binds to no question.
+
+## Tests
+
+In `clients/conformance/test_task_updates.py`: `test_redelivered_task_does_not_take_a_correction_as_its_answer`. In
+`tests/regressions/test_task_attempts.py`, `test_correction_of_a_read_answer_is_no_answer_for_the_next_attempt` is the expected
+failure.
+
+## Cost
+
+Such input is read after the attempt's own answers. Beyond 64 messages it is skipped, and fails as unread input does.
+
+## Remaining
+
+If a `redeliver` worker dies after it has read an answer and before it reads the input that follows, the next attempt gets that
+input where it awaits its first answer.
