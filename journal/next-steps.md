@@ -39,7 +39,7 @@ Independent models read these in the code, or saw them once. None has a test.
 | Keys | A restart drops a pending routine rotation, move or retirement. A forced move by a copy that cannot reach the primary is protected only by a delay of 2 s. An old key's login at a hub that was removed and added again is untested. |
 | Groups | The fix of 15.3 lets five hubs miss a rotation that only cosigners store ([4.6](bugs/4.6-old-federation-file.md)). After `PrepareMove`, broadcast shares may be charged to a placeholder invitation. A restored backup, a restarted primary and a crashed node together lose the entry. |
 | Access | `restore --empty` forgets former access keys. On a full disk, `token --create` left a file that broke `--list`. An agent that is regained late, after a restart, still displaces a new alias (18.2). |
-| Messages | A corrupt inbox payload is reported as `rejected`. An old worker may be able to answer a reused task id. A rejected predecessor may block its stream after a restore. A revoked, offline worker's update stays in `unread_count`. |
+| Messages | A rejected predecessor may block its stream after a restore. A revoked, offline worker's update stays in `unread_count`. |
 | Relay | Permanently refused mail may block a hub's removal. One unverifiable sender's full queue may block others. A withdrawal was lost when the recipient's hub stopped and the recipient returned through the backup. |
 | Federation | `remove-hub` names the wrong hub to start while a hub without nodes is down. A move during a failover got 503 with an empty reason. Rate-limited requests for versions may be repeated only on a new link. |
 | Clients | Rust text that escapes to over 33 MiB; reused A2A task ids; over 50 late MCP replies; deeply nested card details. A redelivered attempt may take a second reply to an earlier question as its own answer. |

@@ -18,7 +18,7 @@ An offer skipped all checks if the consumer might have seen the claim, as after 
 ## Fix
 
 Every offer passes the sender check. A claim that fails it and may have been seen is withheld. Its consumer can still settle it,
-it occupies no slot, and a new copy under the current key is offered. Without one it becomes a dead letter at its expiry. Failing
+it occupies no slot, and a new copy under the current key is offered. Without one it becomes a dead letter after its expiry (see 20.5). Failing
 it at once would lose a message to a crash and a routine rotation.
 
 ## Tests

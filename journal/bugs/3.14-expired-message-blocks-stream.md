@@ -18,13 +18,14 @@ A copy named only its predecessor's id, so only the sender could close a gap.
 ## Fix
 
 A copy lists its predecessor and the earlier messages that outlive it, with their expiries. The recipient skips each
-missing one once it has expired, and refuses a skipped message even if its clock is set back.
+missing one once it has expired, and refuses a skipped message even if its clock is set back. Beyond six elements, the two with the closest expiries merge.
 
 ## Tests
 
 In `crates/sim/tests/scripted/messaging/missing_predecessors.rs`:
 `messages_that_expired_in_the_mailbox_block_no_later_one`, `lost_message_blocks_its_stream_exactly_until_its_expiry`.
-`many_messages_with_decreasing_expiries_block_no_later_one` is the expected failure.
+`many_messages_with_decreasing_expiries_block_no_later_one` covers long lists.
+`message_between_two_merged_expiries_blocks_no_later_one` is the expected failure.
 `crates/protocol/src/expiry_chain.rs` has a property test.
 
 ## Cost
@@ -33,5 +34,4 @@ In `crates/sim/tests/scripted/messaging/missing_predecessors.rs`:
 
 ## Remaining
 
-The list has six elements, so a stream still waits for its sender if six or more messages with strictly decreasing
-expiries have expired behind a live one.
+If seven or more pending messages have ever earlier expiries, a stream can wait for its offline sender between two of those expiries.

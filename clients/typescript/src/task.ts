@@ -138,7 +138,8 @@ export class Task {
     if (isQuestion(request.state)) this.#unconfirmedQuestionCount++;
     try {
       const timeoutMs = this.#retryDeadline - performance.now();
-      const update = { ...request, attempt: this.#origin.request?.attempt };
+      const origin = this.#origin.request;
+      const update = { ...request, attempt: origin?.attempt, request_send_id: origin?.sendId };
       const id = await this.#sender.submitTaskUpdate(this.id, update, options, timeoutMs);
       if (isQuestion(request.state)) this.#askedIds.add(id);
     } catch (error) {

@@ -226,6 +226,7 @@ impl Dispatcher {
                 redelivers: options.redeliver,
                 is_redelivered: delivery.message.redelivered,
                 attempt: delivery.message.attempt,
+                send_id: delivery.message.send_id,
             };
             let task = Task::new(agent.clone(), self.router.add_route(id), origin);
             self.task_ids.insert(id);

@@ -29,8 +29,16 @@ pub struct Task(Arc<Shared>);
 /// How a handle was created.
 pub(crate) enum Origin {
     Opened,
-    Resumed { consumer: Name },
-    Worker { deadline: Instant, redelivers: bool, is_redelivered: bool, attempt: u32 },
+    Resumed {
+        consumer: Name,
+    },
+    Worker {
+        deadline: Instant,
+        redelivers: bool,
+        is_redelivered: bool,
+        attempt: u32,
+        send_id: SendId,
+    },
 }
 
 struct Shared {
@@ -133,7 +141,8 @@ impl Task {
         request.is_follow_up |=
             request.reply_to.is_none() && lock_mutex(&self.0.questions).has_read_question;
         let retry_timeout = match self.0.origin {
-            Origin::Worker { deadline, attempt, .. } => {
+            Origin::Worker { deadline, attempt, send_id, .. } => {
+                request.request_send_id = Some(send_id);
                 request.attempt = Some(attempt);
                 deadline - Instant::now()
             }

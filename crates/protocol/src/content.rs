@@ -284,6 +284,11 @@ impl TaskPart {
         }
     }
 
+    /// Returns the send id of the request of the task to which the message with `send` belongs.
+    pub fn get_request_send_id(&self, send: Option<SendIdentity>) -> Option<SendId> {
+        if self.is_update() { send?.request_send_id } else { Some(send?.id) }
+    }
+
     /// Returns the state that the message sets, if any.
     pub fn state(&self) -> Option<TaskState> {
         match self {

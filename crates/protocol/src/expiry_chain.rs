@@ -16,7 +16,21 @@ impl ExpiryChain {
     /// Returns the chain for the successor of the message `id`, if `self` is that message's chain.
     pub fn prepend_message(self, id: MessageId, expires_at: Timestamp) -> Self {
         let outliving = self.0.into_iter().flatten().filter(|(_, time)| *time > expires_at);
-        std::iter::once((id, expires_at)).chain(outliving).collect()
+        let mut elements = Vec::from_iter(std::iter::once((id, expires_at)).chain(outliving));
+        // A merge makes the recipient wait from the first time to the second, so the closest two merge.
+        // The first element stays exact, since the recipient looks up its claim by its expiry.
+        if elements.len() > MAX_LENGTH
+            && let Some(index) = (1..MAX_LENGTH)
+                .min_by_key(|&index| elements[index + 1].1.duration_since(elements[index].1))
+        {
+            let (_, time) = elements.remove(index + 1);
+            elements[index].1 = time.max(elements[index].1);
+        }
+        elements.into()
+    }
+
+    pub fn has_several_elements(&self) -> bool {
+        self.0[1].is_some()
     }
 
     pub fn get_first(&self) -> Option<(MessageId, Timestamp)> {

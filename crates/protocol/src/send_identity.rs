@@ -29,6 +29,8 @@ pub struct SendIdentity {
     pub sender_fence: u32,
     /// The call had `retry`, and a restore may have erased an earlier call. The first transmission sets it.
     pub may_repeat_lost_send: bool,
+    /// For a task's update, the `id` of the request's send, since a later task can have the same task id.
+    pub request_send_id: Option<SendId>,
 }
 
 impl ContentDigest {

@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 
 use super::{
     Address, AgentId, FailureReason, Headers, MessageId, Name, Outcome, Payload, ReceivedMessage,
-    TaskId, TaskState, Timestamp, is_default,
+    SendId, TaskId, TaskState, Timestamp, is_default,
 };
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -66,6 +66,10 @@ pub struct UpdateTaskRequest {
     /// `task_ended` if the request has since been redelivered to another consumer.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub attempt: Option<u32>,
+    /// For a worker, the `send_id` of the request. The update fails as `task_ended` if a later task
+    /// has the same id, because its requester used an idempotency key again.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub request_send_id: Option<SendId>,
     pub payload: Payload,
     #[serde(skip_serializing_if = "Headers::is_empty")]
     pub headers: Headers,

@@ -160,15 +160,17 @@ impl Inbox {
             self.fail_message(services, key, message, FailureReason::OutcomeUnknown);
         } else if let Some(reason) = reason {
             let result = Err(Failure { reason, may_have_been_processed });
+            let retained_until = io.clock.compute_retention_deadline(expires_at);
+            let link = build_link(&accepted.header, &accepted.content);
             let finished = FinishedMessage {
                 result,
                 send,
                 release_count: 0,
                 expires_at,
-                retained_until: io.clock.compute_retention_deadline(expires_at),
+                retained_until,
                 recipient_sequence_number,
                 is_extended: false,
-                link: build_link(&accepted.header, &accepted.content),
+                link: link.with_predecessor(self.find_predecessor(services, key, link)),
                 sender_hub: accepted.sender.home,
                 follows_task_end: false,
             };

@@ -12,6 +12,7 @@ mod claims;
 mod consumers;
 mod credit;
 mod dead_letters;
+mod downtime_expiry;
 mod lease_clock;
 mod logged_claims;
 mod mailbox_barriers;
@@ -49,6 +50,7 @@ pub(super) use self::claim_markers::list_outcome_markers;
 pub use self::claims::read_claims;
 use self::consumers::{Claim, Consumers};
 use self::credit::WithheldCredit;
+use self::downtime_expiry::DowntimeExpiry;
 use self::logged_claims::ClaimCollections;
 use self::mailbox_barriers::MailboxBarriers;
 use self::order::Gaps;
@@ -100,6 +102,7 @@ pub(super) struct Inbox {
     next_position: u64,
     pruned_until: Timestamp,
     expiry: ExpiryIndex<InboxKey>,
+    downtime_expiry: DowntimeExpiry,
     dead_letter_expiry: ExpiryIndex<DeadLetterKey>,
     result_expiry: ExpiryIndex<ResultKey>,
 }
@@ -140,6 +143,7 @@ impl Inbox {
             next_position: 0,
             pruned_until: store.get(&PRUNED_UNTIL, &()).unwrap_or_default(),
             expiry: ExpiryIndex::load(store, &EXPIRY, min_key).with_urgency(),
+            downtime_expiry: DowntimeExpiry::default(),
             dead_letter_expiry: ExpiryIndex::load(
                 store,
                 &DEAD_LETTER_EXPIRY,
@@ -157,6 +161,7 @@ impl Inbox {
                 if message.follows_gap() {
                     inbox.gaps.add_candidate(key);
                 }
+                inbox.downtime_expiry.add_message(&message);
                 inbox.add_to_indexes(key, &message);
                 inbox.streams.add_loaded_claim(key, &message);
                 if message.dead_letter_reason.is_some() {
@@ -249,6 +254,7 @@ impl Inbox {
     }
 
     pub fn flush(&mut self, services: &mut Services) {
+        self.reindex_loaded_messages(services);
         self.prune_expired(services);
         self.prune_dead_letters(services);
         self.prune_task_results(services);
@@ -269,6 +275,7 @@ impl Inbox {
             self.settlements.next_deadline(),
             self.next_refusal_check(),
             self.expiry.next_timeout(),
+            self.downtime_expiry.next_timeout(),
             self.dead_letter_expiry.next_timeout(),
             self.result_expiry.next_timeout(),
             self.delays.next(),
@@ -412,6 +419,7 @@ fn store_outcome(
     task: Option<TaskPart>,
     mut finished: FinishedMessage,
 ) {
+    let task = task_effects::filter_current_task(services, key, task, finished.send);
     finished.follows_task_end = finished.result.is_err()
         && task.is_some_and(|part| task_effects::is_ended_by_application(services, key, part));
     services

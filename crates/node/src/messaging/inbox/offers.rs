@@ -11,6 +11,7 @@ use zoweave_client::types::limits::TARGET_RESPONSE_BYTES;
 use zoweave_client::types::{NoticeInfo, ReceivedMessage};
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::settings::MAX_MESSAGE_TTL;
 use zoweave_protocol::{AgentId, FailureReason, Name, StateVersion, codec};
 
 use super::Inbox;
@@ -20,7 +21,7 @@ use super::sender_checks::{SenderStatus, check_sender};
 use super::tables::{
     InboxKey, InboxMessage, State, StoredBody, TaskStream, UNFINISHED, try_read_body,
 };
-use super::task_effects::is_obsolete;
+use super::task_effects::{belongs_to_other_task, is_obsolete};
 use crate::messaging::outbox::is_id_reused_after;
 use crate::messaging::services::Services;
 
@@ -150,8 +151,9 @@ impl Inbox {
                 // A consumer that has seen the message must still be able to acknowledge it.
                 SenderStatus::Blocked | SenderStatus::Rejected(_) => {
                     withheld_offers.push((*position, key.agent));
+                    // A handler can outlast the expiry. The limit ends a claim whose response was lost.
                     if message.dead_letter_reason.is_some()
-                        || message.copy.expires_at <= services.steady_time()
+                        || message.copy.expires_at + MAX_MESSAGE_TTL <= services.steady_time()
                     {
                         failed_claims.push(key);
                     }
@@ -195,8 +197,11 @@ impl Inbox {
                 consumer.first_offers.extend(offer.unseen_version.map(|_| *position));
                 messages.push(received);
             } else {
-                let reason =
-                    if has_task_ended { FailureReason::TaskEnded } else { FailureReason::Rejected };
+                let reason = if has_task_ended {
+                    FailureReason::TaskEnded
+                } else {
+                    FailureReason::PayloadDamaged
+                };
                 rejected.push((*offer, reason));
                 omitted.add_offer(key, ordinal, task);
             }
@@ -259,6 +264,7 @@ fn is_sender_refused(services: &mut Services, key: InboxKey, message: &InboxMess
 fn has_failed_task(services: &Services, key: InboxKey, message: &InboxMessage) -> bool {
     message.task_context.is_some_and(|task| {
         services.tasks.get_failure_reason(services.store(), (key.agent, task.id)).is_some()
+            || belongs_to_other_task(services, key, message)
     })
 }
 

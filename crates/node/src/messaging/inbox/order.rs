@@ -25,16 +25,18 @@ use super::task_effects::apply_worker_update;
 use super::{Inbox, queue_receipt};
 use crate::messaging::services::Services;
 
-/// Bounds the reads for one message. After them, the sender is asked to name another predecessor.
+/// Bounds the reads of one search. A further search continues within the step's budget.
 const MAX_SKIPPED_PREDECESSOR_COUNT: usize = 8;
+/// Ends a cycle of links. After it, the sender is asked to name another predecessor.
+const MAX_SEARCH_COUNT: u32 = 512;
 
 /// The messages that have a gap before them.
 #[derive(Default)]
 pub(super) struct Gaps {
     /// Each awaited id, with a message that waits for it, by agent and sender.
     successors: HashMap<(AgentId, AgentId), BTreeSet<(MessageId, MessageId)>>,
-    /// The messages whose gap may have closed, by agent.
-    candidates: HashMap<AgentId, Vec<InboxKey>>,
+    /// The messages whose gap may have closed, by agent, each with its count of incomplete searches.
+    candidates: HashMap<AgentId, Vec<(InboxKey, u32)>>,
 }
 
 /// The nearest earlier message that is missing, or has a gap before it.
@@ -42,6 +44,8 @@ pub(super) struct Gaps {
 pub(super) struct Predecessor {
     pub id: MessageId,
     is_missing: bool,
+    /// The search has ended at its limit, without reading the rows of `id`.
+    is_unchecked: bool,
     expiry_chain: ExpiryChain,
 }
 
@@ -54,7 +58,7 @@ impl Link {
 
 impl Gaps {
     pub fn add_candidate(&mut self, key: InboxKey) {
-        self.candidates.entry(key.agent).or_default().push(key);
+        self.candidates.entry(key.agent).or_default().push((key, 0));
     }
 
     /// Makes candidates of the messages that wait for the message `key`.
@@ -62,7 +66,7 @@ impl Gaps {
         let range = (key.id, MessageId::MIN)..=(key.id, MessageId::MAX);
         let Some(successors) = self.successors.get(&(key.agent, key.sender)) else { return };
         for &(_, id) in successors.range(range) {
-            self.candidates.entry(key.agent).or_default().push(key.with_id(id));
+            self.candidates.entry(key.agent).or_default().push((key.with_id(id), 0));
         }
     }
 }
@@ -76,12 +80,26 @@ impl Inbox {
         message: &mut InboxMessage,
         link: Link,
     ) {
+        self.continue_linking(services, key, message, link, 0);
+    }
+
+    fn continue_linking(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        message: &mut InboxMessage,
+        link: Link,
+        search_count: u32,
+    ) {
         self.remove_from_order(services.store(), key, message);
         let predecessor = self.find_predecessor(services, key, link);
         message.link = link.with_predecessor(predecessor);
         match predecessor {
             None => self.assign_ordinal(services, key, message),
-            Some(Predecessor { id, is_missing: true, expiry_chain }) => {
+            Some(Predecessor { is_unchecked: true, .. }) if search_count < MAX_SEARCH_COUNT => {
+                self.gaps.candidates.entry(key.agent).or_default().push((key, search_count + 1));
+            }
+            Some(Predecessor { id, is_missing: true, expiry_chain, .. }) => {
                 if let Some((_, time)) = expiry_chain.get_first()
                     && (services.steady_time()..message.copy.expires_at).contains(&time)
                 {
@@ -108,7 +126,7 @@ impl Inbox {
     pub(super) fn propagate_ordinals(&mut self, services: &mut Services) {
         let agents = self.gaps.candidates.keys().copied();
         for agent in agents.filter(|agent| services.is_active(*agent)).collect::<Vec<_>>() {
-            while let Some(&key) = self.gaps.candidates[&agent].last() {
+            while let Some(&(key, search_count)) = self.gaps.candidates[&agent].last() {
                 if !services.context.io.budget.try_charge(Job("ordinals"), Cost::of_rows(3)) {
                     return;
                 }
@@ -117,7 +135,7 @@ impl Inbox {
                     && message.follows_gap()
                 {
                     let link = message.link;
-                    self.link_message(services, key, &mut message, link);
+                    self.continue_linking(services, key, &mut message, link, search_count);
                 }
             }
             self.gaps.candidates.swap_remove(&agent);
@@ -182,17 +200,14 @@ impl Inbox {
     ) -> Option<Predecessor> {
         for _ in 0..MAX_SKIPPED_PREDECESSOR_COUNT {
             let id = predecessor.filter(|id| *id != key.id)?;
+            let missing = Predecessor { id, is_missing: true, is_unchecked: false, expiry_chain };
             if let Some(message) = self.get_unfinished(services.store(), key.with_id(id))
                 && message.dead_letter_reason.is_none()
             {
                 let is_missing = message.link.sender_sequence_number < sender_sequence_number
                     || message.copy.expires_at <= accepted_at;
                 if !is_missing {
-                    return message.follows_gap().then_some(Predecessor {
-                        id,
-                        is_missing,
-                        expiry_chain,
-                    });
+                    return message.follows_gap().then_some(Predecessor { is_missing, ..missing });
                 }
             } else if let Some(finished) = services.store().get(&FINISHED, &key.with_id(id))
                 && finished.link.sender_sequence_number >= sender_sequence_number
@@ -201,7 +216,7 @@ impl Inbox {
                 Link { predecessor, accepted_at, expiry_chain, .. } = finished.link;
                 continue;
             }
-            let Some((_, expires_at)) = expiry_chain.get_first() else { break };
+            let Some((_, expires_at)) = expiry_chain.get_first() else { return Some(missing) };
             if expires_at <= services.steady_time() {
                 *latest_skipped_expiry = Some(expires_at).max(*latest_skipped_expiry);
                 expiry_chain.remove_first();
@@ -209,10 +224,10 @@ impl Inbox {
             } else if was_claimed_in_order(services, key.with_id(id), expires_at) {
                 return None;
             } else {
-                break;
+                return Some(missing);
             }
         }
-        predecessor.map(|id| Predecessor { id, is_missing: true, expiry_chain })
+        predecessor.map(|id| Predecessor { id, is_missing: true, is_unchecked: true, expiry_chain })
     }
 
     /// A task's update gets no ordinal while it may not take effect, so neither do later ones.

@@ -149,6 +149,7 @@ mod tests {
             lifetime_ms: 100,
             sender_fence: 1,
             may_repeat_lost_send: true,
+            request_send_id: None,
         };
         assert_eq!(compare_with_legacy_record(Some(retry), true), SendRelation::Repeated);
         assert_eq!(compare_with_legacy_record(Some(retry), false), SendRelation::Conflicting);

@@ -15,9 +15,10 @@ use zoweave_protocol::settings::MAX_MESSAGE_TTL;
 use zoweave_protocol::{FailureReason, Name, TaskState};
 
 use super::Inbox;
+use super::send_comparison::RecordedSend;
 use super::tables::{InboxKey, InboxMessage, try_read_body};
 use crate::messaging::services::Services;
-use crate::messaging::tasks::Task;
+use crate::messaging::tasks::{Task, has_other_request, set_request_send_id};
 
 impl Inbox {
     /// Returns the `reply_queue` if `message` is a task's request, or `Pending` if its claim must wait.
@@ -79,7 +80,12 @@ impl Inbox {
                     requested_at,
                 )?;
                 message.task_context = Some(context);
-                if self.task_routes.has_cancellation(stream) {
+                set_request_send_id(services.store_mut(), stream.key(), message.send.id);
+                let is_canceled = self.task_routes.iter_cancellations(stream).any(|key| {
+                    self.get_unfinished(services.store(), key)
+                        .is_some_and(|update| !belongs_to_other_task(services, key, &update))
+                });
+                if is_canceled {
                     services.tasks.cancel_task(services.context, stream.key());
                 }
             }
@@ -113,9 +119,33 @@ pub(super) fn apply_worker_update(
     apply_before_claim(services, key, message, TaskRole::Requester);
 }
 
+/// Returns `part`, unless the stored task with its id is an earlier or a later one.
+pub(super) fn filter_current_task(
+    services: &Services,
+    key: InboxKey,
+    part: Option<TaskPart>,
+    send: RecordedSend,
+) -> Option<TaskPart> {
+    part.filter(|part| {
+        let task_key = key.to_task_stream(*part).key();
+        !has_other_request(services.store(), task_key, part.get_request_send_id(send.latest))
+    })
+}
+
+pub(super) fn belongs_to_other_task(
+    services: &Services,
+    key: InboxKey,
+    message: &InboxMessage,
+) -> bool {
+    filter_current_task(services, key, message.copy.task, message.send) != message.copy.task
+}
+
 /// Returns whether the message's task has ended in a way that excludes offering it.
 pub(super) fn is_obsolete(services: &Services, key: InboxKey, message: &InboxMessage) -> bool {
     let Some(context) = message.task_context else { return false };
+    if belongs_to_other_task(services, key, message) {
+        return true;
+    }
     services.tasks.get_ended_task(services.store(), (key.agent, context.id)).is_some_and(|task| {
         let is_ended_by_peer = match task.role {
             // Only the worker's cancellation is kept as the last message.
@@ -156,6 +186,9 @@ fn apply_update(
     message: &mut InboxMessage,
     part: TaskPart,
 ) -> Result<(), FailureReason> {
+    if belongs_to_other_task(services, key, message) {
+        return Err(FailureReason::TaskEnded);
+    }
     let task_key = key.to_task_stream(part).key();
     let context =
         services.tasks.accept_update(services.context, task_key, key.sender, key.id, part);

@@ -43,8 +43,9 @@ enum UpdateStatus {
 }
 
 impl TaskRoutes {
-    pub fn has_cancellation(&self, stream: TaskStream) -> bool {
-        self.updates.range(build_range(stream, CANCELLATION_ORDINAL)).next().is_some()
+    pub fn iter_cancellations(&self, stream: TaskStream) -> impl Iterator<Item = InboxKey> {
+        (self.updates.range(build_range(stream, CANCELLATION_ORDINAL)))
+            .map(move |(&(_, _, id), _)| stream.to_message_key(id))
     }
 
     pub fn is_owned(&self, stream: TaskStream) -> bool {

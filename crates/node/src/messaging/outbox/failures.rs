@@ -88,6 +88,10 @@ impl Outbox {
     pub fn fail_damaged_message(&mut self, services: &mut Services, key: OutboxKey) {
         if let Some(message) = services.store().get(&PENDING, &key) {
             self.fail_message(services, key, &message, FailureReason::PayloadDamaged);
+            // Unlike an update that is damaged in the requester's inbox, this one has had no effect.
+            if let Some(task) = message.find_current_task(services.store(), key) {
+                services.tasks.fail_task(services.context, task, FailureReason::PayloadDamaged);
+            }
         }
     }
 

@@ -224,7 +224,8 @@ impl Outbox {
         result: Result<(), Failure>,
     ) {
         if let Some(failure) = self.record_outcome(services, key, message, result)
-            && let Some((task_key, part)) = message.compute_task_key(key).zip(message.task)
+            && let Some((task_key, part)) =
+                message.find_current_task(services.store(), key).zip(message.task)
         {
             services.tasks.handle_send_failure(services.context, task_key, part, failure.reason);
         }
@@ -276,5 +277,7 @@ fn get_task_failure(
     key: OutboxKey,
     message: &PendingMessage,
 ) -> Option<FailureReason> {
-    services.tasks.get_failure_reason(services.store(), message.compute_task_key(key)?)
+    services
+        .tasks
+        .get_failure_reason(services.store(), message.find_current_task(services.store(), key)?)
 }

@@ -137,12 +137,8 @@ impl Stream {
         let mut chain = ExpiryChain::default();
         if let Some(previous_id) = message.previous {
             update_message(store, (agent, previous_id), |previous| {
-                (previous.next, chain) = (Some(id), previous.successor_chain);
+                (previous.next, chain) = (Some(id), get_successor_chain(previous_id, previous));
             });
-            // The expiries before a message of an earlier store format are unknown.
-            if chain.get_first().is_none() {
-                chain = chain.prepend_message(previous_id, Timestamp(u64::MAX));
-            }
         }
         message.successor_chain = chain.prepend_message(id, message.expires_at);
         if self.head.is_none() {
@@ -151,6 +147,24 @@ impl Stream {
         self.cursor.get_or_insert(id);
         self.register_message(&message);
         store.put(&PENDING, &key, &message);
+    }
+
+    /// Removes the finished messages from the chain of `message`. They get no copy under a later key,
+    /// so the recipient would wait for them. A pass of the cursor thereby rebuilds all later chains.
+    pub fn rebuild_chain(&self, store: &mut Store, key: OutboxKey, message: &mut PendingMessage) {
+        let ((agent, id), stored) = (key, message.successor_chain);
+        let Some((_, expires_at)) = stored.get_first().filter(|_| stored.has_several_elements())
+        else {
+            return;
+        };
+        let previous_chain = self.get_previous(id, message).and_then(|previous_id| {
+            Some(get_successor_chain(previous_id, &store.get(&PENDING, &(agent, previous_id))?))
+        });
+        message.successor_chain =
+            previous_chain.unwrap_or_default().prepend_message(id, expires_at);
+        if message.successor_chain != stored {
+            store.put(&PENDING, &key, message);
+        }
     }
 
     /// Deletes `message`, which must be the row as it is stored now.
@@ -237,6 +251,14 @@ impl Stream {
         } else {
             self.single_resends.push_back(id);
         }
+    }
+}
+
+/// The expiries before a message of an earlier store format are unknown.
+fn get_successor_chain(id: MessageId, message: &PendingMessage) -> ExpiryChain {
+    match message.successor_chain.get_first() {
+        Some(_) => message.successor_chain,
+        None => ExpiryChain::default().prepend_message(id, Timestamp(u64::MAX)),
     }
 }
 

@@ -20,6 +20,7 @@ use super::stream::StreamKey;
 use super::tables::{BODIES, FINISHED, FinishedMessage, PendingMessage};
 use crate::messaging::inbox::{find_answered_expiry, is_claimed};
 use crate::messaging::services::Services;
+use crate::messaging::tasks::{get_request_send_id, set_request_send_id};
 use crate::messaging::usage::Usage;
 use crate::{Context, contacts};
 
@@ -250,7 +251,7 @@ impl Outbox {
         let peer = services.pins.get_peer(services.context, recipient);
         let (accepted_at, run_time) = (services.now().wall, services.expiry_time().run_time);
         let expires_at = task_deadline.into_iter().fold(accepted_at + ttl, Ord::min);
-        let send = SendIdentity {
+        let mut send = SendIdentity {
             id: SendId(services.context.io.generate_bytes()),
             digest: submission.compute_digest(),
             accepted_at,
@@ -258,7 +259,15 @@ impl Outbox {
             lifetime_ms: expires_at.duration_since(accepted_at).as_millis() as u64,
             sender_fence: services.get_fence(agent),
             may_repeat_lost_send: false,
+            request_send_id: None,
         };
+        if let Some(part) = submission.task {
+            let task_key = (agent, part.compute_task_id(agent, id));
+            match part.is_update() {
+                true => send.request_send_id = get_request_send_id(services.store(), task_key),
+                false => set_request_send_id(services.store_mut(), task_key, send.id),
+            }
+        }
         let message = PendingMessage {
             position: self.next_position,
             recipient,

@@ -8,12 +8,12 @@ use zoweave_protocol::send_identity::SendIdentity;
 use zoweave_protocol::{
     AgentId, EnvelopeKey, EnvelopeKind, Failure, HubId, MessageId, Name, TaskId, Timestamp,
 };
-use zoweave_runtime::Table;
+use zoweave_runtime::{Store, Table};
 
 use super::expiration::MIN_OUTCOME_RETENTION;
 use super::stream::StreamKey;
 use crate::messaging::expiry::ExpiryTime;
-use crate::messaging::tasks::TaskKey;
+use crate::messaging::tasks::{TaskKey, has_other_request};
 use crate::table_ids;
 
 /// A message's sender and id.
@@ -130,6 +130,12 @@ impl PendingMessage {
 
     pub fn build_envelope_key(&self, (sender, message_id): OutboxKey) -> EnvelopeKey {
         EnvelopeKey { sender, recipient: self.recipient, message_id, kind: EnvelopeKind::Message }
+    }
+
+    /// Returns the key of the message's task, unless a later task has that key.
+    pub fn find_current_task(&self, store: &Store, key: OutboxKey) -> Option<TaskKey> {
+        let request_send_id = self.task?.get_request_send_id(self.send);
+        self.compute_task_key(key).filter(|task| !has_other_request(store, *task, request_send_id))
     }
 
     pub fn compute_task_key(&self, (agent, id): OutboxKey) -> Option<TaskKey> {

@@ -207,6 +207,7 @@ impl Outbox {
             }
             return false;
         }
+        stream.rebuild_chain(services.store_mut(), key, &mut message);
         stream.pass_message(id, &message);
         match peer {
             Err(reason) => self.schedule_failure(services, key, &message, reason),
@@ -461,6 +462,7 @@ fn derive_retry_identity(message: &PendingMessage, sender_fence: u32) -> Option<
         lifetime_ms: lifetime.as_millis() as u64,
         sender_fence,
         may_repeat_lost_send: true,
+        request_send_id: None,
     })
 }
 

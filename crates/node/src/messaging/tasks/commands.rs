@@ -15,7 +15,7 @@ use zoweave_runtime::scheduling::Waiters;
 use super::attempts::check_attempt;
 use super::confirmations::{check_confirmable, hold_reply, release_replies, require_confirmation};
 use super::submissions::apply_submissions;
-use super::{MAX_OPEN_TASK_COUNT, TASKS, Task, TaskKey, may_set_state};
+use super::{MAX_OPEN_TASK_COUNT, TASKS, Task, TaskKey, has_other_request, may_set_state};
 use crate::command::TasksCommand;
 use crate::contacts;
 use crate::messaging::inbox::{Inbox, TaskStream};
@@ -274,6 +274,11 @@ pub(super) fn update_task(
             require_confirmation(services, agent);
         }
         return build_change(services, id, message);
+    }
+    if has_other_request(services.store(), key, request.request_send_id) {
+        let message =
+            format!("the task of request_send_id has ended, and a later task has the id {id}");
+        return Err(ApiError::new(ErrorCode::TaskEnded, message));
     }
     check_attempt(services.store(), key, request.attempt)?;
     check_update(services, key, &task, state)?;

@@ -9,6 +9,7 @@ mod commands;
 mod confirmations;
 pub mod migrations;
 mod questions;
+mod request_sends;
 mod submissions;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +28,8 @@ use zoweave_runtime::{Store, Table};
 use self::attempts::delete_attempts;
 pub(super) use self::attempts::record_attempt;
 pub(super) use self::commands::TaskCommands;
+use self::request_sends::delete_request_send_id;
+pub(super) use self::request_sends::{get_request_send_id, has_other_request, set_request_send_id};
 use super::expiry::{ExpiryIndex, MAX_CHECK_INTERVAL};
 use crate::{Context, table_ids};
 
@@ -95,14 +98,15 @@ fn may_set_state(role: TaskRole, state: Option<TaskState>) -> bool {
 
 /// Returns whether the failure of a message from the side with `sender_role` ends its task.
 fn is_fatal(sender_role: TaskRole, reason: FailureReason) -> bool {
-    use FailureReason::{Expired, OutcomeUnknown, Rejected, TooManyAttempts};
+    use FailureReason::{Expired, OutcomeUnknown, PayloadDamaged, Rejected, TooManyAttempts};
     // A worker's update takes effect without a consumer, so nothing depends on what that does.
     sender_role == TaskRole::Requester
-        || !matches!(reason, Expired | OutcomeUnknown | Rejected | TooManyAttempts)
+        || !matches!(reason, Expired | OutcomeUnknown | PayloadDamaged | Rejected | TooManyAttempts)
 }
 
 fn delete_task(store: &mut Store, key: TaskKey) {
     store.delete(&TASKS, &key);
+    delete_request_send_id(store, key);
     delete_attempts(store, key);
 }
 

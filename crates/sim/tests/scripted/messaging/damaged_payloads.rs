@@ -55,5 +55,7 @@ fn message_that_is_damaged_in_the_outbox_fails_alone() {
 #[test]
 fn message_that_is_damaged_in_the_inbox_fails_alone() {
     let stall = |simulation: &mut Simulation| simulation.set_consumer_mode(1, ConsumerMode::Idle);
-    assert!(damage_second_message(BOB_NODE, &INBOX_BODIES, stall).failure.is_some());
+    let expected =
+        Failure { reason: FailureReason::PayloadDamaged, may_have_been_processed: false };
+    assert_eq!(damage_second_message(BOB_NODE, &INBOX_BODIES, stall).failure, Some(expected));
 }

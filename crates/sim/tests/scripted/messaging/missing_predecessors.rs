@@ -1,7 +1,10 @@
 //! A stream continues without its sender once its missing messages can no longer be offered.
 
+use zoweave_client::types::RotateRequest;
+use zoweave_protocol::TaskState;
 use zoweave_sim::{ConsumerMode, StopKind};
 
+use super::tasks::{start_task, update_task};
 use super::*;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -42,10 +45,21 @@ fn messages_that_expired_in_the_mailbox_block_no_later_one() {
 }
 
 #[test]
-#[should_panic(expected = "bug 3.14: the last message waits for its sender")]
 fn many_messages_with_decreasing_expiries_block_no_later_one() {
-    let payloads = receive_after_downtime(&[900, 10, 9, 8, 7, 6, 5, 800], 400 * SECOND);
-    assert_eq!(payloads, "900 800", "bug 3.14: the last message waits for its sender");
+    for longest in [10, 60] {
+        let lifetimes = Vec::from_iter([900].into_iter().chain((5..=longest).rev()).chain([800]));
+        assert_eq!(receive_after_downtime(&lifetimes, 400 * SECOND), "900 800");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 3.14: the last message waits for its sender")]
+fn message_between_two_merged_expiries_blocks_no_later_one() {
+    let payloads = receive_after_downtime(&[5000, 4000, 3000, 2000, 600, 10, 5, 800], 400 * SECOND);
+    assert_eq!(
+        payloads, "5000 4000 3000 2000 600 800",
+        "bug 3.14: the last message waits for its sender"
+    );
 }
 
 #[test]
@@ -78,4 +92,52 @@ fn claim_that_a_restore_erased_blocks_no_later_message() {
     simulation.run_for(3 * SECOND);
 
     assert_eq!(list_handled_payloads(&simulation, 1), ["claimed", "900"]);
+}
+
+#[test]
+fn delivered_message_blocks_no_later_one_after_a_rotation() {
+    let (mut simulation, alice, bob) = start_pair();
+    let mut consumer = consumers::create_consumer("consumer", 1);
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    simulation.send_message(&alice, &bob, "first");
+    send_with_ttl(&mut simulation, &alice, &bob, 20 * SECOND);
+    simulation.run_for(SETTLE_TIME);
+    let first = consumers::poll_inbox(&mut simulation, &mut consumer).remove(0);
+    let settlement = zoweave_client::types::Settlement::Acknowledge;
+    consumers::settle_message(&mut simulation, &consumer, settlement, &first);
+    simulation.run_for(SETTLE_TIME);
+    simulation.stop_host(BOB_NODE, StopKind::Graceful);
+    simulation.send_message(&alice, &bob, "last");
+    simulation.run_for(SETTLE_TIME);
+    simulation.rotate_agent(&alice, RotateRequest::default());
+    simulation.run_for(2 * SECOND);
+    simulation.stop_host(ALICE_NODE, StopKind::Graceful);
+    simulation.run_for(30 * SECOND);
+
+    simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+    simulation.start_host(BOB_NODE);
+    simulation.run_for(3 * SECOND);
+
+    assert_eq!(list_handled_payloads(&simulation, 1).last(), Some(&"last"));
+}
+
+#[test]
+fn messages_that_fail_on_arrival_block_no_later_one() {
+    let (mut simulation, alice, bob) = start_pair();
+    let task = start_task(&mut simulation, &bob, &alice);
+    // The worker does not learn of the cancellation.
+    hold_transfers(&mut simulation, ALICE_NODE);
+    update_task(&mut simulation, &bob, task, Some(TaskState::Canceled), "");
+    simulation.run_for(SETTLE_TIME);
+    simulation.stop_host(BOB_NODE, StopKind::Graceful);
+    for _ in 0..30 {
+        update_task(&mut simulation, &alice, task, Some(TaskState::Working), "progress");
+    }
+    simulation.run_for(2 * SECOND);
+    send_and_stop(&mut simulation, &alice, &bob, &[900]);
+
+    simulation.start_host(BOB_NODE);
+    simulation.run_for(3 * SECOND);
+
+    assert_eq!(list_handled_payloads(&simulation, 1), ["900"]);
 }

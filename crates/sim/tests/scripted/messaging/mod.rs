@@ -22,6 +22,7 @@ mod resend;
 mod resource_properties;
 mod restore;
 mod reused_keys;
+mod reused_task_ids;
 mod send_identity;
 mod sender_checks;
 mod task_consumers;

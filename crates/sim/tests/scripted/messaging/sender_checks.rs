@@ -207,3 +207,24 @@ fn stored_claims_that_a_restored_sender_has_lost_block_no_later_message() {
     simulation.run_for(2 * SETTLE_TIME);
     assert_eq!(poll_payloads(&mut simulation, &mut consumer), "later");
 }
+
+#[test]
+fn expired_claim_of_a_live_consumer_survives_a_rotation_and_a_restart() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    send_with_ttl(&mut simulation, &alice, &bob, Duration::from_secs(4));
+    simulation.run_for(SETTLE_TIME);
+    let mut consumer = create_consumer("consumer", 1);
+    consumer.lease_ms = 60_000;
+    let message = poll_inbox(&mut simulation, &mut consumer).remove(0);
+    simulation.run_for(Duration::from_secs(10));
+    simulation.rotate_agent(&alice, RotateRequest::default());
+    simulation.run_for(SETTLE_TIME);
+    simulation.restart_host(BOB_NODE, StopKind::Graceful);
+    simulation.run_for(2 * SETTLE_TIME);
+
+    assert_eq!(poll_payloads(&mut simulation, &mut consumer), "");
+    let status = settle_message(&mut simulation, &consumer, Settlement::Acknowledge, &message);
+    assert_eq!(status, SettleStatus::Confirmed);
+    assert_eq!(list_dead_letters(&mut simulation, 1).len(), 0);
+}
