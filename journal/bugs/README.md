@@ -5,20 +5,16 @@ components. `scripts/check_bug_index.py --write` generates this page.
 
 ## Open
 
-- [7.5](7.5-full-disk-cannot-drain.md) A node with a full disk cannot finish its accepted work
-- [7.6](7.6-slow-links.md) A slow link never delivers a large message or confirms a settlement
-- [7.7](7.7-one-stream-blocks-others.md) One stream blocks a sender's other mail
-- [7.8](7.8-stalled-disk-exhausts-memory.md) A node's memory grows while its disk stalls
-- [7.10](7.10-moves-redials-and-lookups-stall.md) Moves, redials and lookups stall beside a working path
 - [7.11](7.11-groups-wait-for-absent-hubs.md) Groups wait for an absent hub
-- [7.12](7.12-failures-on-a-starved-machine.md) Messages and tasks fail on a starved machine
 - [7.13](7.13-unoffered-claims-fail.md) A restore fails claims that no handler saw
-- [7.14](7.14-dishonest-hub-or-flood.md) One dishonest hub or one flood can hide facts and block work
 - [7.15](7.15-node-disk-grows.md) A node's disk grows without bound
 - [13.9](13.9-rotation-discards-receipts.md) A rotation and a clean stop discard receipts
 - [15.5](15.5-offline-secret-after-group-restore.md) An agent created with an offline secret during a failover does not attach
 - [16.6](16.6-resumed-worker-skips-attempt.md) A task hangs if it returns to a paused worker after another worker's attempt
-- [18.1](18.1-moved-agent-restricts-tokens.md) One agent in `conflict` restricts all named tokens after a restore
+- [21.5](21.5-reused-a2a-task-id.md) A new A2A task with a reused id is reported as failed
+- [21.9](21.9-card-details-change.md) A card's details change without an error
+- [21.10](21.10-a2a-call-fails-after-five-minutes.md) An A2A call fails after five minutes without its node
+- [26.3](26.3-restore-revives-earlier-outcome.md) A restore gives a reused key the outcome of its earlier message
 
 ## Partly fixed
 
@@ -45,19 +41,22 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [6.1](6.1-libraries-skip-updates.md) A library's task completes with missing updates
 - [6.7](6.7-a2a-task-continues-after-restore.md) An A2A task continues after a restore
 - [6.9](6.9-a2a-stop-leaks-slots.md) Restarting `connect` leaks the slots of `expose`, and stopping `expose` stalls calls
+- [7.14](7.14-dishonest-hub-or-flood.md) One dishonest hub or one flood can hide facts and block work
 - [8.6](8.6-export-without-receipts.md) An exported log is invalid, and an alias of a removed hub is unreachable
 - [10.10](10.10-restore-fails-released-messages.md) A restore fails messages that were released before the backup
-- [10.19](10.19-ready-while-awaiting-notice.md) A node is ready although its agents await a notice
 - [11.1](11.1-redelivered-task-gets-stale-answer.md) A redelivered task completes with swapped answers
 - [11.2](11.2-redelivered-task-loses-input.md) A task's input is `delivered` unread, and lost in a redelivery
 - [11.8](11.8-stale-attempt-ends-task.md) A worker that lost its task to a redelivery can end it
 - [13.4](13.4-second-identity-after-move.md) A directory from before a move creates a second identity
-- [13.5](13.5-restore-before-move-revives-token.md) A directory from before a move revives a revoked token
 - [13.6](13.6-failover-block-lost.md) A block from a failover does not hold after a restore
 - [14.1](14.1-upgraded-retry-runs-twice.md) A timely retry that waits during the upgrade runs twice
 - [14.3](14.3-markers-fill-session-log.md) Markers fill the session log, so a restore fails unclaimed mail
 - [14.8](14.8-restore-fails-long-lived-message.md) A restore fails a 7-day message although all clocks agree
 - [16.4](16.4-mcp-server-takes-other-reply.md) A second MCP server takes the reply of a running `send_request`
+- [20.1](20.1-late-handler-completes-next-task.md) A late handler completes the next task with the same key
+- [21.8](21.8-correction-answers-other-question.md) A redelivered attempt takes the correction of an earlier answer as its own answer
+- [22.1](22.1-leaked-backup-changes-rules.md) A leaked backup changes the owner's access rules after an emergency rotation
+- [22.6](22.6-restore-accepts-foreign-snapshot.md) `restore` accepts the snapshot of another hub or kind of process
 
 ## Fixed
 
@@ -128,7 +127,13 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [7.2](7.2-node-never-ready-after-removal.md) After a move or a retirement, the node never becomes ready
 - [7.3](7.3-publish-removes-hub-with-agents.md) `publish` removes a hub that has agents
 - [7.4](7.4-lost-federation-versions.md) Restores lose federation versions, and an installed file is ignored
+- [7.5](7.5-full-disk-cannot-drain.md) A node with a full disk cannot finish its accepted work
+- [7.6](7.6-slow-links.md) A slow link never delivers a large message or confirms a settlement
+- [7.7](7.7-one-stream-blocks-others.md) One stream blocks a sender's other mail
+- [7.8](7.8-stalled-disk-exhausts-memory.md) A node's memory grows while its disk stalls
 - [7.9](7.9-no-failover-after-cold-start.md) An agent has no failover until it logs in after a cold start
+- [7.10](7.10-moves-redials-and-lookups-stall.md) Moves, redials and lookups stall beside a working path
+- [7.12](7.12-failures-on-a-starved-machine.md) Messages and tasks fail on a starved machine
 - [7.16](7.16-ipv6-address-with-ipv4-listener.md) An IPv6 `--address` gets an IPv4 listener
 - [7.17](7.17-notice-ttl-without-lower-bound.md) `notice_ttl` has no lower bound
 - [8.1](8.1-foreign-invitations-listed.md) Other hubs' standby links are listed as invitations that were not issued here
@@ -154,6 +159,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [10.16](10.16-replacement-drops-retirement.md) A replacement of the secret discards a pending retirement or move
 - [10.17](10.17-alias-shadows-new-agent.md) A new agent can take an alias's name
 - [10.18](10.18-no-consumer-fails-early.md) `no_consumer` after 1 s instead of 10
+- [10.19](10.19-ready-while-awaiting-notice.md) A node is ready although its agents await a notice
 - [10.20](10.20-cancellation-depends-on-clocks.md) A cancellation withdraws nothing under clock skew
 - [10.21](10.21-other-payload-format-falsely-delivered.md) A used key with another payload format or task state gets the first outcome
 - [11.3](11.3-subtask-error-leaves-task-open.md) TypeScript swallows a handler's exception, and its task stays open
@@ -187,6 +193,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [13.1](13.1-pending-claim-blocks-consumer.md) A stored claim whose sender has no notice stops a consumer
 - [13.2](13.2-restored-hub-in-majority-delivers-nothing.md) A restored hub in the majority delivers nothing
 - [13.3](13.3-replaced-secret-takes-name.md) A holder of the replaced secret displaces an agent at a restore
+- [13.5](13.5-restore-before-move-revives-token.md) A directory from before a move revives a revoked token
 - [13.7](13.7-repeated-revocation-transmits-sends.md) Revoking a revived token again lets its sends go out
 - [13.8](13.8-revoked-token-reads-and-cancels.md) After a known restore a revoked token reads results and cancels messages
 - [13.10](13.10-restored-alias-shadows-agent.md) A restored alias shadows a regained agent
@@ -210,6 +217,30 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [17.1](17.1-home-hub-drops-newer-copy.md) A home hub drops the former primary's newer copy
 - [17.2](17.2-stale-copy-replaces-newer-copy.md) A returning home hub's stale copy replaces a newer one
 - [17.3](17.3-stored-versions-are-not-archived.md) Earlier and regained federation versions are not archived
+- [18.1](18.1-moved-agent-restricts-tokens.md) One agent in `conflict` restricts all named tokens after a restore
 - [18.2](18.2-discovery-removes-new-alias.md) Regaining an agent removes an alias that was added after the restore
 - [18.3](18.3-long-lived-cancellation-undone.md) A restore undoes the cancellation of a 7-day message
 - [19.1](19.1-one-acceptance-releases-refused-backlog.md) One acceptance makes a hub retransmit a whole refused backlog
+- [20.2](20.2-expired-cancellation-ends-next-task.md) An expired cancellation ends the next task with the same key
+- [20.3](20.3-delivered-message-blocks-stream.md) After a rotation, a stream waits for a delivered message
+- [20.4](20.4-failed-messages-block-stream.md) Nine messages that fail on arrival block their stream
+- [20.5](20.5-restart-fails-running-claim.md) A restart makes a dead letter of a live consumer's claim
+- [20.6](20.6-damaged-payload-reported-rejected.md) A damaged inbox payload is reported as rejected
+- [21.1](21.1-late-cancellation-repeats-message.md) A late MCP cancellation makes the model process a message twice
+- [21.2](21.2-answer-goes-to-unread-question.md) An answer from MCP or the command line goes to an unread question
+- [21.3](21.3-late-reply-hides-mail.md) A late reply without a current notice hides all other mail from `read_inbox`
+- [21.4](21.4-task-update-has-no-key.md) `task update` asks for a repetition that it cannot deduplicate
+- [21.6](21.6-offline-update-blocks-clients.md) Without a hub, MCP calls exceed 50 s and `task open --wait` ignores signals
+- [21.7](21.7-read-hides-node-outage.md) `read_inbox` reports an empty inbox while the node is down
+- [22.2](22.2-restore-refuses-own-backup.md) `node restore` refuses a backup whose secret an earlier release replaced
+- [22.3](22.3-empty-node-adopts-other-secret.md) After `restore --empty`, a wrong `--secret-file` takes over another node
+- [22.4](22.4-empty-restore-forgets-former-keys.md) After `restore --empty`, a directory's restore revives a revoked token
+- [22.5](22.5-old-directory-lifts-block.md) Restoring a directory of 0.1 lifts a later block
+- [22.7](22.7-rebuilt-node-loses-name.md) A node that is rebuilt from its secret file gives a name to the replaced secret's holder
+- [22.8](22.8-failed-reset-removes-token.md) After a failed `token --reset`, the node does not start
+- [23.1](23.1-replies-exhaust-memory.md) Replies to one step's requests exhaust a hub's memory
+- [23.2](23.2-removed-hub-keeps-tunnels.md) A removed hub keeps its tunnels and its tickets' links
+- [23.3](23.3-unbounded-view-state.md) A dishonest member causes unbounded state and work in views
+- [23.4](23.4-policy-stalls-cosigner.md) A large invitation policy stalls the cosigners
+- [26.1](26.1-revoked-claims-block-later-mail.md) Stored claims under a revoked key block their sender's later mail
+- [26.2](26.2-checker-rejects-group-restore-alert.md) The simulator's checker rejects a justified `cold_start` alert
