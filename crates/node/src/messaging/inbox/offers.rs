@@ -115,10 +115,11 @@ impl Inbox {
                 });
             let ordinal = message.ordinal.unwrap_or(u64::MAX);
             let blocking_key = self.streams.find_blocking_message(services.store(), key, &message);
-            // A claim that is withheld below must not occupy a slot, or block the sender's next key.
+            // A claim that is withheld or released below must not wait: the earlier one may stay
+            // withheld, and this one would keep its slot and block the sender's next key.
             if !may_overtake
                 && (blocking_key.is_some() || omitted.has_earlier_offer(key, ordinal))
-                && (offer.unseen_version.is_some() || !is_sender_refused(services, key, &message))
+                && !is_sender_refused(services, key, &message)
             {
                 blocking_keys.extend(blocking_key.filter(|_| has_slot));
                 consumer.release_at = release_at;

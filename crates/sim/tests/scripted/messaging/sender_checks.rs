@@ -1,14 +1,17 @@
 //! Every path from the inbox to a consumer checks the sender again.
 
 use zoweave_client::types::{
-    Access, AccessRule, DeliveryKey, RotateRequest, SettleStatus, Settlement,
+    Access, AccessRule, DeliveryKey, PollRequest, PollResponse, RotateRequest, SettleStatus,
+    Settlement,
 };
 use zoweave_node::command::ContactsCommand;
 use zoweave_protocol::Settings;
 use zoweave_protocol::settings::SettingOverrides;
 use zoweave_sim::{ConsumerMode, StopKind};
 
-use super::consumers::{create_consumer, poll_inbox, poll_payloads, settle_message};
+use super::consumers::{
+    create_consumer, hold_version_reports, poll_inbox, poll_payloads, settle_message,
+};
 use super::*;
 
 const NOTICE_TTL: Duration = Duration::from_secs(60);
@@ -227,4 +230,26 @@ fn expired_claim_of_a_live_consumer_survives_a_rotation_and_a_restart() {
     let status = settle_message(&mut simulation, &consumer, Settlement::Acknowledge, &message);
     assert_eq!(status, SettleStatus::Confirmed);
     assert_eq!(list_dead_letters(&mut simulation, 1).len(), 0);
+}
+
+#[test]
+fn unseen_claim_behind_a_stored_claim_of_a_revoked_key_blocks_no_later_message() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    let backup = simulation.take_backup(ALICE_NODE);
+    send_numbered(&mut simulation, &alice, &bob, 2);
+    simulation.run_for(SETTLE_TIME);
+    assert_eq!(poll_payloads(&mut simulation, &mut create_consumer("consumer", 1)), "0");
+    simulation.restart_host(BOB_NODE, StopKind::Kill);
+    hold_version_reports(&mut simulation);
+    let poll = PollRequest { wait_ms: 20_000, ..create_consumer("consumer", 3) };
+    let request = simulation.submit_command(1, InboxCommand::Poll(poll));
+    simulation.run_for(SETTLE_TIME);
+    simulation.restore_host(ALICE_NODE, &backup);
+    simulation.send_message(&alice, &bob, "later");
+    simulation.run_for(2 * SETTLE_TIME);
+    simulation.clear_frame_filter();
+    let response = PollResponse::try_from(simulation.wait_for_reply(request).unwrap()).unwrap();
+    let payloads = response.messages.iter().map(|message| message.payload.as_text().unwrap());
+    assert_eq!(Vec::from_iter(payloads), ["later"]);
 }
