@@ -22,7 +22,7 @@ mod view_invariants;
 
 use std::fmt;
 
-use zoweave_protocol::{Federation, Instant, Settings};
+use zoweave_protocol::{AgentId, Federation, Instant, Settings};
 
 pub use self::exemptions::{Exemption, ExemptionCounts};
 pub(crate) use self::model::Model;
@@ -118,6 +118,19 @@ impl Simulation {
     /// Returns the first violation so far.
     pub fn check_promises(&self) -> Result<(), Violation> {
         check_history(self.history().records(), self.federation(), self.settings())
+    }
+
+    /// Whether the faults so far explain that `agent` waits for `agent recover --lost-rotations`.
+    pub fn may_need_rotation_bound(&self, agent: AgentId) -> bool {
+        let model = self.build_model();
+        model.list_home_hubs(agent).any(|home| model.may_report_group_restore(home))
+            && (model.has_diverged_since(agent, 0) || model.may_be_forked(agent))
+    }
+
+    pub(crate) fn build_model(&self) -> Model<'_> {
+        let mut model = Model::new(self.federation(), self.settings());
+        self.history().records().iter().for_each(|record| model.apply_record(record));
+        model
     }
 }
 

@@ -12,7 +12,7 @@ use zoweave_protocol::{AgentId, AlertKind, FailureReason, TaskId};
 
 use super::Driver;
 use super::faults::Repair;
-use crate::checker::{Exemption, Model, Property, ensure};
+use crate::checker::{Exemption, Property, ensure};
 use crate::{Agent, Host, Observation, StopKind};
 
 /// Covers a link's timeout, a login's timeout and a move without the old hub, one after another.
@@ -65,19 +65,13 @@ impl Driver {
         }
     }
 
-    fn build_model(&self) -> Model<'_> {
-        let mut model = Model::new(self.simulation.federation(), self.simulation.settings());
-        self.simulation.history().records().iter().for_each(|record| model.apply_record(record));
-        model
-    }
-
     fn count_exemption(&mut self, exemption: Exemption) {
         *self.simulation.exemption_counts.entry(exemption).or_default() += 1;
     }
 
     /// Stops checking the progress of one agent for which an exemption exists. Returns whether one does.
     fn exempt_stalled_agent(&mut self) -> bool {
-        let model = self.build_model();
+        let model = self.simulation.build_model();
         let exempt = self.agents.iter().find_map(|&Agent { id, .. }| {
             if self.retiring_agents.contains(&id) && model.has_group_loss(id) {
                 return Some((id, Exemption::StallAfterLostRetirement));
@@ -97,7 +91,7 @@ impl Driver {
                 let info = self.simulation.get_task(&agent, task, Duration::ZERO);
                 ensure!(
                     info.as_ref().is_none_or(|info| info.state.is_terminal())
-                        || self.build_model().may_task_be_open(task, agent.node, now),
+                        || self.simulation.build_model().may_task_be_open(task, agent.node, now),
                     "{info:?} is open after its deadline"
                 );
             }
@@ -107,7 +101,7 @@ impl Driver {
 
     /// Returns, for each hub's `duplicity` alert about `agent`, whether that hub must still have the evidence.
     fn list_evidence_reports(&self, agent: AgentId) -> Vec<bool> {
-        let (model, members) = (self.build_model(), self.list_member_hubs());
+        let (model, members) = (self.simulation.build_model(), self.list_member_hubs());
         let reports = self.simulation.history().observations().enumerate().filter_map(
             |(index, observation)| match observation {
                 Observation::Alert { host: host @ Host::Hub(hub), alert }
@@ -223,9 +217,8 @@ impl Driver {
     }
 
     fn recover_lost_rotations(&mut self, agent: &Agent) -> Result<(), String> {
-        let model = self.build_model();
         ensure!(
-            model.has_quorum_restore_since(agent.id, 0) && model.may_have_recovered(agent.id),
+            self.simulation.may_need_rotation_bound(agent.id),
             "{} needs --lost-rotations without a restore of its node and its group",
             agent.name
         );
@@ -284,7 +277,7 @@ impl Driver {
                     must_repeat = true;
                 } else if agents
                     .iter()
-                    .any(|agent| self.build_model().may_have_lost_key_event(agent.id))
+                    .any(|agent| self.simulation.build_model().may_have_lost_key_event(agent.id))
                 {
                     self.count_exemption(Exemption::StallAfterLostKeyEvent);
                 } else {
@@ -304,7 +297,7 @@ impl Driver {
             else {
                 return false;
             };
-            let model = self.build_model();
+            let model = self.simulation.build_model();
             (node, peer) == (sender.node, recipient.id)
                 && model.has_incomplete_import(peer)
                 && (model.has_group_loss(peer) || self.frame_loss.drops_bulletins)
@@ -327,7 +320,7 @@ impl Driver {
                 side.as_ref().is_none_or(|info| info.reason == Some(FailureReason::Restored))
             });
             let is_open = sides.iter().flatten().any(|info| !info.state.is_terminal());
-            if is_lost && is_open && self.build_model().is_task_unprotected(task, ids) {
+            if is_lost && is_open && self.simulation.build_model().is_task_unprotected(task, ids) {
                 self.count_exemption(Exemption::UnnoticedRestoreOfTask);
                 continue;
             }

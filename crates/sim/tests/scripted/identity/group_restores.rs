@@ -182,6 +182,32 @@ fn restored_owner_needs_a_bound_on_its_lost_rotations() {
 }
 
 #[test]
+fn node_and_checker_agree_on_the_restores_that_need_a_bound() {
+    let cases: [(usize, &[usize], bool, bool); _] = [
+        (3, &[0, 1], true, true),
+        (3, &[0, 1], false, false),
+        (3, &[0], true, false),
+        (3, &[1], true, false),
+        (6, &[0, 1, 2], true, false),
+        (6, &[1, 2, 3], true, true),
+    ];
+    for case @ (hub_count, hubs, is_node_restored, needs_bound) in cases {
+        let (mut simulation, alice, node_backup) = start_with_stopped_owner(hub_count);
+        let backups = take_backups(&mut simulation, hubs, true);
+        restore_together(&mut simulation, &backups);
+        if is_node_restored {
+            simulation.restore_disk(NODE, &node_backup.with_restore_mark());
+        }
+        simulation.run_for(WAIT);
+        simulation.start_host(NODE);
+        simulation.run_for(2 * WAIT);
+        let wait_reason = simulation.get_agent_info(&alice).wait_reason.unwrap_or_default();
+        assert_eq!(wait_reason.contains("--lost-rotations"), needs_bound, "{case:?}");
+        assert_eq!(simulation.may_need_rotation_bound(alice.id), needs_bound, "{case:?}");
+    }
+}
+
+#[test]
 fn supplied_secret_releases_an_agent_without_a_rotation() {
     let (mut simulation, alice, _) = start_with_stopped_owner(6);
     let secrets = simulation.keyring(0).take_secrets();
