@@ -1,5 +1,6 @@
 """A restore affects only the state that it has erased."""
 
+import shutil
 import time
 
 import pytest
@@ -31,6 +32,27 @@ def test_valid_token_works_after_a_restore_with_an_agent_in_conflict(cluster):
     # The node waits for at most 30 s for its agents' logins.
     is_admitted = wait_until(can_read_events, "the token reads events", 45, is_required=False)
     assert_promise(is_admitted, node.send_request("/v1/events", {}, token=token))
+
+
+def test_rebuilt_node_does_not_wait_for_a_hub_that_its_agents_have_left(cluster):
+    hubs = cluster.start_hubs(4)
+    node = cluster.start_node("node", hubs[0])
+    node.create_agent("alice")
+    move_agents(node, "--all", hubs[1])
+    node.wait_for_state("alice", "attached")
+    node.restore_backup(None)
+    (node.directory / "secrets/rotation.journal").unlink()
+    shutil.copyfile(hubs[1].create_invitation(), node.directory / "secrets/invitation")
+    hubs[0].stop()
+    token = run_token_command(node, "--create", "valid")
+    node.start().wait_for_state("alice", "attached", timeout=90)
+
+    def is_serving():
+        can_read_events = node.send_request("/v1/events", {}, token=token)[0] == 200
+        return can_read_events and node.send_request("/readyz")[0] == 200
+
+    is_ready = wait_until(is_serving, "the node serves named tokens", 20, is_required=False)
+    assert_promise(is_ready, node.call_api("/v1/status"))
 
 
 @pytest.mark.parametrize(

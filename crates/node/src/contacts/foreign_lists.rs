@@ -10,6 +10,7 @@ use zoweave_protocol::wire::access::{AccessCursor, AccessFrame};
 use zoweave_protocol::{Digest, HubId, Instant};
 use zoweave_runtime::{LinkId, Timers};
 
+use crate::identity::Identity;
 use crate::{Context, links};
 
 const RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -41,12 +42,13 @@ impl ForeignLists {
         }
     }
 
-    /// Whether `home` has returned its list, and each of its cosigners has done so or has failed.
-    /// That holds for a hub outside the federation.
-    pub fn has_read_group(&self, context: &Context, home: HubId) -> bool {
+    /// Whether each member of the group of `home` has returned its list or has failed. A failure of
+    /// `home` counts only if all agents have left it. That holds for a hub outside the federation.
+    pub fn has_read_group(&self, context: &Context, identity: &Identity, home: HubId) -> bool {
         list_members(context, home).all(|member| {
+            let may_fail = || member != home || have_all_agents_left(context, identity, home);
             let reader = self.readers.get(&member);
-            reader.is_some_and(|reader| reader.is_finished || (reader.has_failed && member != home))
+            reader.is_some_and(|reader| reader.is_finished || (reader.has_failed && may_fail()))
         })
     }
 
@@ -112,6 +114,22 @@ impl ForeignLists {
         }
         self.timers.set(hub, context.io.now.monotonic + PAGE_TIMEOUT);
     }
+}
+
+/// Whether the node knows each agent's whole log, and none ends at `hub`. The node has then written
+/// the list of `hub` to the hubs that its agents moved to.
+fn have_all_agents_left(context: &Context, identity: &Identity, hub: HubId) -> bool {
+    identity.keys.has_all_agents
+        && identity.list_agents().all(|agent| {
+            let controller = agent.controller;
+            let has_complete_log = agent.is_attached()
+                || controller.is_blocked()
+                || (controller.needs_secret()
+                    && controller.recovery().is_some_and(|recovery| recovery.has_complete_log()));
+            let foreign_hub = identity.keys.find_foreign_hub(context, agent.id());
+            controller.is_permanently_inactive()
+                || (has_complete_log && foreign_hub.unwrap_or(controller.witness_group()) != hub)
+        })
 }
 
 fn list_members(context: &Context, home: HubId) -> impl Iterator<Item = HubId> {

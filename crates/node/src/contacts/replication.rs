@@ -384,10 +384,11 @@ impl AccessReplication {
             context.access_rules.awaited_hub = None;
             return self.foreign_lists.cancel_reads(context);
         };
+        let hubs = &identity.keys.foreign_hubs;
         hubs.iter().for_each(|&hub| self.foreign_lists.add_group(context, hub));
         self.foreign_lists.flush(context, key.derive_list_id());
         context.access_rules.awaited_hub = (hubs.iter().copied().filter(lacks_invitation))
-            .find(|&hub| !self.foreign_lists.has_read_group(context, hub));
+            .find(|&hub| !self.foreign_lists.has_read_group(context, identity, hub));
     }
 
     fn finish_exchange(&mut self, context: &mut Context, identity: &Identity) -> Option<()> {
@@ -453,8 +454,9 @@ impl AccessReplication {
         if is_restored(&context.io.store) {
             let has_list = |home| links.get_first_link(home).is_some_and(is_merged);
             let foreign_hubs = &identity.keys.foreign_hubs;
-            let has_foreign_lists = (foreign_hubs.iter())
-                .all(|&hub| has_list(hub) || self.foreign_lists.has_read_group(context, hub));
+            let has_foreign_lists = (foreign_hubs.iter()).all(|&hub| {
+                has_list(hub) || self.foreign_lists.has_read_group(context, identity, hub)
+            });
             // Only a login shows whether an agent has moved to a group with later changes.
             let is_checked = |agent: &Agent| {
                 let home = agent.controller.witness_group();
