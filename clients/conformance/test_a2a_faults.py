@@ -283,3 +283,46 @@ def test_invalid_request_neither_stops_the_exposer_nor_is_logged(
     stop_process(deployment.exposer)
     log = deployment.log_path.read_text()
     assert "confidential" not in log and "panic" not in log
+
+
+@pytest.mark.parametrize("is_repeated_message", [False, True])
+def test_new_task_with_the_id_of_a_failed_one_completes(
+    deployment: Deployment, is_repeated_message: bool
+) -> None:
+    deployment.start_connector()
+    first, second = build_message("WORKING"), build_message("COMPLETED")
+    first["message"]["messageId"] = "first"
+    second["message"]["messageId"] = "first" if is_repeated_message else "second"
+    events = deployment.open_stream("SendStreamingMessage", first)
+    deployment.exposer.kill()
+    assert "TASK_STATE_FAILED" in str(list(events))
+    deployment.start_exposer()
+    wait_until(lambda: "CancelTask" in deployment.agent.methods)
+    expected_state = "TASK_STATE_FAILED" if is_repeated_message else "TASK_STATE_COMPLETED"
+    response = deployment.call_method("SendMessage", second)
+    assert response["result"]["task"]["status"]["state"] == expected_state
+    assert deployment.get_task()["status"]["state"] == expected_state
+
+
+def test_new_task_with_a_reused_id_has_its_own_marker(
+    deployment: Deployment, alice_node: Node, bob_node: Node, tmp_path: Path
+) -> None:
+    def start_task_and_stop_connector() -> None:
+        deployment.call_method("SendMessage", build_message("INPUT_REQUIRED"))
+        wait_until(lambda: list_task_states(bob_node).count("submitted") == 1)
+        stop_process(deployment.connector)
+
+    bob_node.copy_data_to(tmp_path / "backup")
+    deployment.start_connector()
+    start_task_and_stop_connector()
+    restore_node(deployment, bob_node, tmp_path / "backup")
+    deployment.start_connector()
+    start_task_and_stop_connector()
+    deployment.start_connector()
+    assert deployment.get_task() == build_task("INPUT_REQUIRED")
+
+    stop_process(deployment.connector)
+    bob_node.restore_data_from(tmp_path / "backup")
+    wait_until(lambda: "submitted" not in list_task_states(alice_node))
+    deployment.start_connector()
+    assert get_failure_reason(deployment.get_task()) == "peer_restored"

@@ -1,6 +1,6 @@
 # 21.5 A new A2A task with a reused id is reported as failed
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -16,16 +16,15 @@ The connector's registry and its markers identify a task by its id alone.
 
 ## Fix
 
-None was attempted. A message without `taskId` that yields a known id must reset that id's records and its marker.
+A message without `taskId` starts a new task, so `connect` forgets how an earlier task with the resulting id ended. It keeps that
+record if the `messageId` is the one that started the earlier task, since A2A lets an agent deduplicate. If the id's marker has ended,
+the new task opens the marker of the next generation, and a lookup takes the latest one.
 
 ## Tests
 
-In `tests/regressions/test_gateway_limits.py`, expected to fail: `test_new_task_with_the_id_of_a_failed_one_completes`.
+In `clients/conformance/test_a2a_faults.py`: `test_new_task_with_the_id_of_a_failed_one_completes`,
+`test_new_task_with_a_reused_id_has_its_own_marker`.
 
 ## Cost
 
-None.
-
-## Remaining
-
-If an A2A agent reuses the id of a task that the gateway has failed, which A2A forbids, the new task is reported as failed too.
+A call on an unknown task makes one more lookup at each node.

@@ -18,17 +18,6 @@ def deployment():
         yield deployment
 
 
-@pytest.mark.known_bug("21.5")
-def test_new_task_with_the_id_of_a_failed_one_completes(deployment):
-    events = deployment.open_stream("SendStreamingMessage", build_message("WORKING", contextId="a"))
-    deployment.exposer.kill()
-    assert "TASK_STATE_FAILED" in str(list(events))
-    deployment.start_exposer()
-    wait_until(lambda: "CancelTask" in deployment.agent.methods, "the cancellation", 90)
-    response = deployment.call_method("SendMessage", build_message("COMPLETED", contextId="b"))
-    assert_promise("TASK_STATE_COMPLETED" in str(response), response)
-
-
 @pytest.mark.known_bug("21.9")
 def test_card_details_are_unchanged_or_refused(cluster):
     node = cluster.start_node("a", cluster.start_hubs(2)[0])

@@ -124,7 +124,7 @@ impl Exchange {
         self.caller.load_marker(&task_id).await?;
         let ConnectorState { connector, tasks, .. } = &*self.caller.state;
         request.marker =
-            (!tasks.is_tracked(&task_id)).then(|| connector.compute_marker_id(&task_id));
+            (!tasks.is_tracked(&task_id)).then(|| connector.compute_marker_ids(&task_id));
         loop {
             if let Some(response) = self.caller.answer_for_failed_task(&task_id).await? {
                 self.send_response(response);
@@ -318,12 +318,13 @@ impl Exchange {
                 self.caller.record_snapshot(&task).await;
             }
         } else if let Some(task) = TaskSnapshot::from_response(response) {
+            let is_first_response = call.operation.sends_message() && self.task.is_none();
+            let is_new_task = is_first_response
+                && call.task_id.is_none()
+                && state.tasks.start_task(&task.id, call.message_id.as_ref());
             self.caller.record_snapshot(&task).await;
-            if call.operation.sends_message()
-                && self.task.is_none()
-                && state.tasks.add_own_task(&task.id)
-            {
-                let commit = state.connector.open_marker(&task.id);
+            if is_first_response && state.tasks.add_own_task(&task.id) {
+                let commit = state.connector.open_marker(&task.id, is_new_task);
                 let _ = tokio::time::timeout(MARKER_TIMEOUT, commit).await;
             }
             self.task = Some(task);

@@ -36,7 +36,7 @@ impl Caller {
         let connector = &self.state.connector;
         if !self.state.tasks.is_tracked(task_id)
             && let Some(failure) =
-                find_restore(&connector.agent, connector.compute_marker_id(task_id)).await?
+                find_restore(&connector.agent, connector.compute_marker_ids(task_id)).await?
         {
             self.record_marker_failure(task_id, failure);
         }

@@ -2,6 +2,7 @@
 //!
 //! The marker is an empty Zoweave task whose id follows from the A2A task's id. A restore of either
 //! node fails it at the other one, where a process with no memory of the A2A task can find it.
+//! If an agent uses an id again, the new task gets the marker of the next generation.
 
 use std::time::Duration;
 
@@ -15,45 +16,73 @@ use super::connector::Connector;
 use super::failure::is_restore;
 use super::wire::Queue;
 
+/// The most tasks with one id that have a marker of their own within `--timeout`.
+const GENERATION_COUNT: usize = 8;
+
+pub(super) type MarkerIds = [TaskId; GENERATION_COUNT];
+
 impl Connector {
-    pub(super) fn compute_marker_id(&self, task_id: &str) -> TaskId {
-        let request_id = MessageId::from_idempotency_key(&self.build_marker_key(task_id));
-        TaskId::from_request(self.agent.id(), request_id)
+    pub(super) fn compute_marker_ids(&self, task_id: &str) -> MarkerIds {
+        self.build_marker_keys(task_id)
+            .map(|key| TaskId::from_request(self.agent.id(), MessageId::from_idempotency_key(&key)))
     }
 
-    /// Has no effect before an earlier marker's deadline. The result completes once it is durable.
-    pub(super) fn open_marker(&self, task_id: &str) -> tokio::task::JoinHandle<()> {
-        let submission = self.agent.submit_task(OpenTaskRequest {
+    /// Has no effect before an earlier marker's deadline, unless that one has ended and `is_new_task`.
+    /// The result completes once the marker is durable.
+    pub(super) fn open_marker(&self, task_id: &str, is_new_task: bool) -> tokio::task::JoinHandle<()> {
+        let [first, later @ ..] = self.build_marker_keys(task_id).map(|key| OpenTaskRequest {
             timeout_ms: Some(to_milliseconds(self.timeout)),
-            idempotency_key: Some(self.build_marker_key(task_id)),
+            idempotency_key: Some(key),
             queue: Some(Queue::Markers.to_name()),
             ..OpenTaskRequest::new(self.peer.clone(), Payload::default())
         });
-        tokio::spawn(async {
-            if let Err(error) = submission.await {
+        let (agent, submission) = (self.agent.clone(), self.agent.submit_task(first));
+        tokio::spawn(async move {
+            let mut result = submission.await;
+            for request in later {
+                if is_new_task && result.as_ref().is_ok_and(|change| change.task.state.is_terminal()) {
+                    result = agent.submit_task(request).await;
+                }
+            }
+            if let Err(error) = result {
                 tracing::warn!(%error, "cannot open the marker of an A2A task");
             }
         })
     }
 
-    /// Has no effect unless the marker is open.
+    /// Has no effect unless a marker is open.
     pub(super) fn close_marker(&self, task_id: &str) {
         let request = UpdateTaskRequest { state: Some(TaskState::Canceled), ..Default::default() };
-        tokio::spawn(self.agent.submit_task_update(self.compute_marker_id(task_id), request));
+        let ([first, later @ ..], agent) = (self.compute_marker_ids(task_id), self.agent.clone());
+        let submission = agent.submit_task_update(first, request.clone());
+        tokio::spawn(async move {
+            let mut result = submission.await;
+            for id in later {
+                if result.as_ref().is_err_and(|error| error.code() == Some(ErrorCode::TaskEnded)) {
+                    result = agent.submit_task_update(id, request.clone()).await;
+                }
+            }
+        });
     }
 
-    fn build_marker_key(&self, task_id: &str) -> String {
-        format!("a2a-marker/{}/{}", self.peer_id, MessageId::from_idempotency_key(task_id))
+    fn build_marker_keys(&self, task_id: &str) -> [String; GENERATION_COUNT] {
+        let key = format!("a2a-marker/{}/{}", self.peer_id, MessageId::from_idempotency_key(task_id));
+        std::array::from_fn(|generation| format!("{key}/{generation}"))
     }
 }
 
-/// Returns the restore that has ended the marker `id` at the node of `agent`.
-pub(super) async fn find_restore(agent: &Agent, id: TaskId) -> Result<Option<Failure>> {
-    let reason =
+/// Returns the restore that has ended the latest of the markers `ids` at the node of `agent`.
+pub(super) async fn find_restore(agent: &Agent, ids: MarkerIds) -> Result<Option<Failure>> {
+    let mut markers = Vec::new();
+    for id in ids {
         match retry_call(|| agent.client().get_task(agent.name(), id, Duration::ZERO)).await {
-            Err(error) if error.code() == Some(ErrorCode::NotFound) => None,
-            marker => marker?.reason.filter(|reason| is_restore(*reason)),
-        };
+            Err(error) if error.code() == Some(ErrorCode::NotFound) => break,
+            marker => markers.push(marker?),
+        }
+    }
+    // A generation is used again after its deadline.
+    let latest = markers.into_iter().max_by_key(|marker| marker.deadline);
+    let reason = latest.and_then(|marker| marker.reason).filter(|reason| is_restore(*reason));
     Ok(reason.map(|reason| Failure { reason, may_have_been_processed: true }))
 }
 

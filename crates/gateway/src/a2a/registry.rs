@@ -22,6 +22,8 @@ struct Tasks {
     watched: Cache<String, OpenCarrier>,
     ended_by_agent: Cache<String, ()>,
     failed: Cache<String, FailedTask>,
+    /// The id of the message that started each task.
+    first_message_ids: Cache<String, String>,
 }
 
 struct OpenCarrier {
@@ -39,11 +41,28 @@ impl Default for TaskRegistry {
             watched: Cache::new(TASK_CAPACITY),
             ended_by_agent: Cache::new(TASK_CAPACITY),
             failed: Cache::new(TASK_CAPACITY),
+            first_message_ids: Cache::new(TASK_CAPACITY),
         }))
     }
 }
 
 impl TaskRegistry {
+    /// Records that a message without a task id has yielded `task_id`, and forgets how an earlier task
+    /// with that id ended. Returns false for a repeated `message_id`, which an agent may deduplicate.
+    pub fn start_task(&self, task_id: &String, message_id: Option<&String>) -> bool {
+        let mut tasks = self.lock_tasks();
+        let earlier_id = tasks.first_message_ids.remove(task_id);
+        if let Some(message_id) = message_id {
+            tasks.first_message_ids.insert(task_id.clone(), message_id.clone());
+            if earlier_id.as_ref() == Some(message_id) {
+                return false;
+            }
+        }
+        tasks.failed.remove(task_id);
+        tasks.ended_by_agent.remove(task_id);
+        true
+    }
+
     /// Returns whether the task is unfinished, and so needs a marker.
     pub fn add_own_task(&self, task_id: &String) -> bool {
         let mut tasks = self.lock_tasks();

@@ -42,6 +42,7 @@ pub(super) struct Call {
     pub version: Version,
     pub task_id: Option<String>,
     pub context_id: Option<String>,
+    pub message_id: Option<String>,
     tenant: Option<String>,
 }
 
@@ -137,6 +138,7 @@ impl Call {
             version: if method.contains('/') { Version::V0_3 } else { Version::V1_0 },
             task_id: read_id(task_id),
             context_id: read_id(&message["contextId"]),
+            message_id: read_id(message.get("messageId").unwrap_or(&message["message_id"])),
             tenant: read_id(&params["tenant"]),
         })
     }

@@ -3,7 +3,9 @@
 use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue};
 use hyper::{HeaderMap, StatusCode};
 use serde::{Deserialize, Serialize};
-use zoweave_client::types::{A2A_QUEUE, Digest, Failure, Name, Payload, TaskId};
+use zoweave_client::types::{A2A_QUEUE, Digest, Failure, Name, Payload};
+
+use super::marker::MarkerIds;
 
 /// Tells the agent which verified peer sent a request.
 pub(super) const SENDER_HEADER: &str = "zoweave-sender";
@@ -66,8 +68,8 @@ pub(super) struct Request {
     pub headers: Headers,
     /// A JSON-RPC request. Absent in a request for the card.
     pub body: Option<String>,
-    /// The marker of the call's task, if the connector does not know the task.
-    pub marker: Option<TaskId>,
+    /// The possible markers of the call's task, if the connector does not know the task.
+    pub marker: Option<MarkerIds>,
     pub connector: Option<ConnectorRun>,
 }
 
