@@ -1,6 +1,6 @@
 # 21.10 An A2A call fails after five minutes without its node
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -16,17 +16,14 @@ The call failed as not sent, although `--timeout` was 24 h.
 
 ## Fix
 
-None was attempted. The carrier's submission needs the call's timeout.
+The Rust library's limit is a setting of the agent handle, and `connect` raises it to `--timeout`. That also covers its markers,
+cancellations and reports of disconnections.
 
 ## Tests
 
-In `tests/regressions/test_gateway_limits.py`, expected to fail: `test_call_survives_a_long_outage_of_its_node`, which takes five
-minutes.
+In `a2a/connector.rs`: `call_waits_for_its_node_beyond_the_retry_timeout_of_the_library`, which injects a limit of 50 ms. It replaces a
+test that stopped a real node for 305 s, and that passed once after the fix.
 
 ## Cost
 
 None.
-
-## Remaining
-
-If the node of `a2a connect` is down for over five minutes, a waiting call fails as not sent, whatever `--timeout` is.

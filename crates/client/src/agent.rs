@@ -10,7 +10,7 @@ use crate::task::Origin;
 use crate::tracker::{Subject, Tracker};
 use crate::transport::apply_timeout;
 use crate::types::*;
-use crate::{Client, Delivery, Error, Result, Task, spawn_call};
+use crate::{Client, Delivery, Error, Result, Task, lock_mutex, spawn_call};
 
 const CREATION_WAIT: Duration = Duration::from_secs(30);
 /// The lifetime of a request whose `ttl_ms` is absent.
@@ -18,7 +18,7 @@ const DEFAULT_REQUEST_TTL_MS: u64 = 60_000;
 
 /// One agent of a node. Clones share their batches and connections.
 ///
-/// Calls continue across restarts of the node. A send is repeated for up to five minutes.
+/// Calls continue across restarts of the node. By default, a send is repeated for five minutes.
 ///
 /// Messages, requests and tasks keep the order of the calls, however their futures are polled.
 /// Dropping a future after it was polled cancels the call, unless the node already has it.
@@ -76,6 +76,16 @@ impl Agent {
 
     pub fn address(&self) -> &Address {
         &self.0.info.address
+    }
+
+    /// Returns how long a send is repeated while the node is unreachable or busy.
+    pub fn get_retry_timeout(&self) -> Duration {
+        *lock_mutex(&self.0.batcher.retry_timeout)
+    }
+
+    /// Applies to the later sends of all clones.
+    pub fn set_retry_timeout(&self, timeout: Duration) {
+        *lock_mutex(&self.0.batcher.retry_timeout) = timeout;
     }
 
     /// Sends a message and waits until it is delivered. A failed one yields [`Error::Failed`].

@@ -20,12 +20,13 @@ use crate::{Client, Error, Result, lock_mutex};
 const MAX_BATCH_ITEMS: usize = 1000;
 const MAX_BATCH_BYTES: usize = 2 << 20;
 /// How long an item is repeated while the node is unreachable or busy.
-const RETRY_TIMEOUT: Duration = Duration::from_mins(5);
+const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_mins(5);
 
 pub(crate) struct Batcher {
     new_items: mpsc::UnboundedSender<Item>,
     /// Each unanswered item holds a receiver.
     unanswered: watch::Sender<()>,
+    pub(crate) retry_timeout: Mutex<Duration>,
 }
 
 struct Shared {
@@ -53,7 +54,8 @@ struct Item {
     submission: Submission,
     /// The node's name of the item's stream, once that is blocked.
     stream: Option<String>,
-    deadline: Instant,
+    /// Absent if the clock cannot represent it.
+    deadline: Option<Instant>,
     response: oneshot::Sender<Result<SubmissionResult>>,
     was_awaited: Arc<AtomicBool>,
     _unanswered: watch::Receiver<()>,
@@ -78,7 +80,7 @@ impl Batcher {
         let (new_items, receiver) = mpsc::unbounded_channel();
         let shared = Arc::new(Shared { client, agent, blocked_streams: Mutex::default() });
         tokio::spawn(shared.post_new_items(receiver));
-        Self { new_items, unanswered: watch::Sender::new(()) }
+        Self { new_items, unanswered: watch::Sender::new(()), retry_timeout: DEFAULT_RETRY_TIMEOUT.into() }
     }
 
     /// Queues `submission` now, and yields its `Message` or `Task` result. Dropping the future
@@ -98,7 +100,7 @@ impl Batcher {
             let _ = self.new_items.send(Item {
                 submission,
                 stream: None,
-                deadline: Instant::now() + retry_timeout.max(RETRY_TIMEOUT),
+                deadline: Instant::now().checked_add(retry_timeout.max(*lock_mutex(&self.retry_timeout))),
                 response,
                 was_awaited: was_awaited.clone(),
                 _unanswered: self.unanswered.subscribe(),
@@ -237,7 +239,7 @@ impl Shared {
 
 impl Refusals {
     fn handle_error(&mut self, mut item: Item, error: Error, may_have_been_applied: bool) {
-        if !error.is_transient() || item.deadline <= Instant::now() {
+        if !error.is_transient() || item.deadline.is_some_and(|time| time <= Instant::now()) {
             return item.fail(error);
         }
         *get_fields(&mut item.submission).retry |= may_have_been_applied;

@@ -83,6 +83,7 @@ struct LocalOrigin(String);
 impl Connector {
     /// Starts to fetch the peer's card.
     pub fn start(self) -> RunningConnector {
+        self.agent.set_retry_timeout(self.agent.get_retry_timeout().max(self.timeout));
         let (tasks, is_stopping, public_card) = Default::default();
         let address_digest = Digest::hash_bytes(self.listen_address.to_string().as_bytes());
         let run = ConnectorRun { id: generate_name(), address_digest };
@@ -273,4 +274,42 @@ async fn serve_call(
     let response = start_exchange(state, origin, head, body);
     let response = disconnection.run_until_cancelled(response).await.and_then(Result::ok);
     response.unwrap_or_else(|| StatusCode::BAD_GATEWAY.into_response())
+}
+
+#[cfg(test)]
+mod tests {
+    use zoweave_client::Client;
+    use zoweave_client::types::{AgentInfo, AgentState, Tip};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn call_waits_for_its_node_beyond_the_retry_timeout_of_the_library() {
+        // A bound socket that does not listen refuses connections.
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let listen_address = socket.local_addr().unwrap();
+        let (id, peer) = (AgentId::MIN, Address::new(AgentId::MIN, "hub"));
+        let info = AgentInfo {
+            name: generate_name(),
+            id,
+            address: peer.clone(),
+            state: AgentState::Attached,
+            tip: Tip { sequence_number: 0, digest: Digest::hash_bytes(b"") },
+            witnessed: true,
+            cosigner_count: 0,
+            fence: 0,
+            wait_reason: None,
+        };
+        let client = Client::new(&format!("http://{listen_address}"), "token").unwrap();
+        let agent = Agent::new(client, info);
+        agent.set_retry_timeout(Duration::from_millis(50));
+        let timeout = Duration::from_secs(1);
+        let connector =
+            Connector { agent, peer, peer_id: id, timeout, listen_address, public_url: None };
+
+        let state = connector.start().state;
+        let response = state.fetch_card(Queue::Calls, HeaderMap::new(), timeout).await;
+        assert!(response.body.contains("deadline_exceeded"), "{}", response.body);
+    }
 }
