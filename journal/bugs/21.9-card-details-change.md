@@ -1,6 +1,6 @@
 # 21.9 A card's details change without an error
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -16,17 +16,14 @@ The node checks the depth only when it reads a card, and holds the details as pa
 
 ## Fix
 
-None was attempted. The node should validate the details when they are published, and keep their text.
+The API and the command line refuse details with over 100 levels, or with an integer beyond 64 bits, and name the cause. Keeping their
+text was rejected: `details` is a `serde_json::Value` in the Rust library, whose readers would still round it.
 
 ## Tests
 
-In `tests/regressions/test_gateway_limits.py`, expected to fail: `test_card_details_are_unchanged_or_refused`, which covers the
-integer.
+`tests/regressions/test_gateway_limits.py` covers both cases. For the command line:
+`published_card_is_found_from_another_hub_until_it_is_withdrawn`.
 
 ## Cost
 
-None.
-
-## Remaining
-
-A card's details are listed as null beyond 100 levels of nesting, and their integers are rounded beyond 64 bits.
+Such a card was accepted before. Its publisher must write the integer as a string.

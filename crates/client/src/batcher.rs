@@ -80,7 +80,11 @@ impl Batcher {
         let (new_items, receiver) = mpsc::unbounded_channel();
         let shared = Arc::new(Shared { client, agent, blocked_streams: Mutex::default() });
         tokio::spawn(shared.post_new_items(receiver));
-        Self { new_items, unanswered: watch::Sender::new(()), retry_timeout: DEFAULT_RETRY_TIMEOUT.into() }
+        Self {
+            new_items,
+            unanswered: watch::Sender::new(()),
+            retry_timeout: DEFAULT_RETRY_TIMEOUT.into(),
+        }
     }
 
     /// Queues `submission` now, and yields its `Message` or `Task` result. Dropping the future
@@ -100,7 +104,8 @@ impl Batcher {
             let _ = self.new_items.send(Item {
                 submission,
                 stream: None,
-                deadline: Instant::now().checked_add(retry_timeout.max(*lock_mutex(&self.retry_timeout))),
+                deadline: Instant::now()
+                    .checked_add(retry_timeout.max(*lock_mutex(&self.retry_timeout))),
                 response,
                 was_awaited: was_awaited.clone(),
                 _unanswered: self.unanswered.subscribe(),

@@ -18,6 +18,28 @@ pub fn parse_untrusted_json<T: DeserializeOwned>(text: &str) -> serde_json::Resu
     serde_json::from_str(text)
 }
 
+/// Parses `text`, unless [`parse_untrusted_json`] would refuse it or an integer would be rounded.
+pub fn parse_exact_json(text: &str) -> serde_json::Result<serde_json::Value> {
+    let value = parse_untrusted_json(text)?;
+    let (mut is_in_string, mut is_escaped) = (false, false);
+    let is_separator = |character: char| {
+        is_in_string ^= character == '"' && !is_escaped;
+        is_escaped = character == '\\' && !is_escaped;
+        is_in_string || !matches!(character, '0'..='9' | '-' | '+' | '.' | 'e' | 'E')
+    };
+    let is_rounded = |number: &str| {
+        !(number.is_empty() || number.contains(['.', 'e', 'E']))
+            && number.parse::<i64>().is_err()
+            && number.parse::<u64>().is_err()
+    };
+    match text.split(is_separator).find(|number| is_rounded(number)) {
+        Some(number) => Err(Error::custom(format_args!(
+            "the integer {number} exceeds 64 bits; write it as a string"
+        ))),
+        None => Ok(value),
+    }
+}
+
 /// Accepts only JSON that common parsers accept: bounded depth, finite numbers, paired surrogates.
 pub(crate) fn validate_json(text: &str) -> serde_json::Result<()> {
     let mut deserializer = serde_json::Deserializer::from_str(text);
@@ -88,6 +110,18 @@ mod tests {
     use serde_json::{Value, json};
 
     use super::*;
+
+    #[test]
+    fn only_integers_beyond_64_bits_are_inexact() {
+        let large = "100000000000000000001";
+        let exact = format!(
+            r#"[18446744073709551615,-9223372036854775808,true,1e20,{large}.5,"\" {large}","\\"]"#
+        );
+        assert!(parse_exact_json(&exact).is_ok());
+        for number in [large, "18446744073709551616", "-9223372036854775809"] {
+            assert!(parse_exact_json(&format!("[{exact},{number}]")).is_err(), "{number}");
+        }
+    }
 
     #[test]
     fn nesting_within_a_raw_value_is_rejected() {

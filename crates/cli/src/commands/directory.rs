@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use zoweave_client::Client;
 use zoweave_client::types::{CardRequest, Listing, Name, SearchRequest, SearchResponse};
+use zoweave_protocol::json::parse_exact_json;
 use zoweave_runtime::files::read_text;
 
 use crate::output::{Output, format_rows};
@@ -64,8 +65,8 @@ impl DirectoryCommand {
 }
 
 fn read_details(path: &Path) -> Result<serde_json::Value> {
-    serde_json::from_str(&read_text(path)?)
-        .with_context(|| format!("{} is not JSON", path.display()))
+    parse_exact_json(&read_text(path)?)
+        .with_context(|| format!("{} is not valid JSON for --details", path.display()))
 }
 
 fn format_listing(Listing { agent, card, confirmed }: &Listing) -> String {

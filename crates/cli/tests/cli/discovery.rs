@@ -46,6 +46,8 @@ async fn published_card_is_found_from_another_hub_until_it_is_withdrawn() {
     assert_eq!(found["card"]["details"], json!({"price": 3}));
     assert!(run_command(path, "contact search --node node-1").contains(r"Cooks\u{1b}[2J"));
     assert_command_fails(path, &format!("{publish} --title {}", "a".repeat(129)), "title length");
+    std::fs::write(path.join("details.json"), "100000000000000000001").unwrap();
+    assert_command_fails(path, &format!("{publish} --details details.json"), "exceeds 64 bits");
     assert_command_fails(path, "contact search --limit 101 --node node-1", "limit is 101");
 
     assert_eq!(run_command(path, "contact withdraw alice --node node-0"), "alice is unlisted.");

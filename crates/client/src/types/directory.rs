@@ -1,7 +1,9 @@
 //! Cards, with which agents make themselves findable.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::value::RawValue;
 use utoipa::{IntoParams, ToSchema};
+use zoweave_types::json::parse_exact_json;
 
 use super::{Address, AgentId, Name, Timestamp, Tip};
 
@@ -17,9 +19,16 @@ pub struct CardRequest {
     /// At most 32, of at most 64 bytes each.
     #[serde(default)]
     pub tags: Vec<String>,
-    /// Any JSON value of at most 32 KiB. It is not searched.
-    #[serde(default)]
+    /// A JSON value of at most 32 KiB and 100 levels, with integers of at most 64 bits. It is not searched.
+    #[serde(default, deserialize_with = "deserialize_details")]
     pub details: Option<serde_json::Value>,
+}
+
+fn deserialize_details<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<serde_json::Value>, D::Error> {
+    let text = Option::<Box<RawValue>>::deserialize(deserializer)?;
+    text.map(|text| parse_exact_json(text.get())).transpose().map_err(serde::de::Error::custom)
 }
 
 /// What an agent says about itself. Its author is verified; its claims are not.

@@ -29,7 +29,11 @@ impl Connector {
 
     /// Has no effect before an earlier marker's deadline, unless that one has ended and `is_new_task`.
     /// The result completes once the marker is durable.
-    pub(super) fn open_marker(&self, task_id: &str, is_new_task: bool) -> tokio::task::JoinHandle<()> {
+    pub(super) fn open_marker(
+        &self,
+        task_id: &str,
+        is_new_task: bool,
+    ) -> tokio::task::JoinHandle<()> {
         let [first, later @ ..] = self.build_marker_keys(task_id).map(|key| OpenTaskRequest {
             timeout_ms: Some(to_milliseconds(self.timeout)),
             idempotency_key: Some(key),
@@ -40,7 +44,9 @@ impl Connector {
         tokio::spawn(async move {
             let mut result = submission.await;
             for request in later {
-                if is_new_task && result.as_ref().is_ok_and(|change| change.task.state.is_terminal()) {
+                if is_new_task
+                    && result.as_ref().is_ok_and(|change| change.task.state.is_terminal())
+                {
                     result = agent.submit_task(request).await;
                 }
             }
@@ -66,7 +72,8 @@ impl Connector {
     }
 
     fn build_marker_keys(&self, task_id: &str) -> [String; GENERATION_COUNT] {
-        let key = format!("a2a-marker/{}/{}", self.peer_id, MessageId::from_idempotency_key(task_id));
+        let key =
+            format!("a2a-marker/{}/{}", self.peer_id, MessageId::from_idempotency_key(task_id));
         std::array::from_fn(|generation| format!("{key}/{generation}"))
     }
 }
