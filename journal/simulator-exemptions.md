@@ -44,7 +44,7 @@ No task may change over 2 s after its deadline, and none may be open beyond it a
 
 The [scenarios](../docs/simulator.md#scenarios) cover what the known bugs needed and no seed did. Their first failures were
 the driver's: it reused a key that was still live. Its first wait for the broadcast's retention, 200 s, was below the minimum of 10 minutes.
-They then found [26.3](bugs/26.3-restore-revives-earlier-outcome.md), whose exemption is `OutcomeOfEarlierSend`. 420 seeds take about 70 s of CPU time.
+They then found [26.3](bugs/26.3-restore-revives-earlier-outcome.md), whose exemption, `OutcomeOfEarlierSend`, ended with its fix. 420 seeds take about 70 s of CPU time.
 
 ## Tests that had been loosened
 

@@ -120,7 +120,11 @@ async def test_model_finds_verifies_and_calls_a_peer(
     outcome = await model.call_tool(
         "get_message_outcome", message_id=sent["message_id"], wait_seconds=50
     )
-    assert outcome["state"] == "delivered"
+    assert (outcome["state"], outcome["send_id"]) == ("delivered", sent["send_id"])
+    outcome = await model.call_tool(
+        "get_message_outcome", message_id=sent["message_id"], send_id="00" * 8
+    )
+    assert outcome["failure"]["reason"] == "sender_restored"
     outcome = await model.call_tool("send_message", to="echo", text="fail", wait_seconds=50)
     assert outcome["failure"] == {"reason": "rejected", "may_have_been_processed": True}
     reply = await model.call_tool("send_request", to="echo", text="[1]", is_json=True)

@@ -132,3 +132,20 @@ def test_restore_neither_stops_a_worker_nor_exceeds_its_concurrency(
     assert bob.list_handled_texts() == ["block"]
     bob.run_command("resume")
     assert alice.take_result() == ["delivered"]
+
+
+def test_restore_gives_a_send_no_outcome_of_another_with_its_key(
+    alice: Driver, bob: Driver, alice_node: Node, bob_node: Node, tmp_path: Path
+) -> None:
+    """The first restore frees the key, which otherwise takes 10 minutes."""
+    bob.start_server()
+    alice_node.copy_data_to(tmp_path / "empty")
+    assert alice.send_texts(bob.address, ["first"], key="job") == ["delivered"]
+    alice_node.copy_data_to(tmp_path / "delivered")
+    alice_node.restore_data_from(tmp_path / "empty")
+    alice.start_sends(bob_node.create_agent("carol"), ["second"], key="job")
+    wait_until(lambda: alice_node.call_api("GET", "/v1/outbox/messages")["items"])
+    # Batches are sequential, so this refusal shows that the client has the send's response.
+    assert alice.send_texts("nobody", ["text"]) == [{"code": "not_found"}]
+    alice_node.restore_data_from(tmp_path / "delivered")
+    assert alice.take_result() == [{"reason": "sender_restored", "may_have_been_processed": True}]

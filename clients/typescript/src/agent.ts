@@ -65,13 +65,15 @@ export class Agent {
         `messageId ${JSON.stringify(id)} is not 32 hexadecimal digits`,
       );
     }
-    const error = await this.#sender.tracker.waitForEnd(`message/${id}`);
+    const error = await this.#sender.tracker.waitForMessage(id);
     if (error) throw error;
   }
 
   /** Ends a pending message. Returns whether it is certain that no handler got it. */
   async cancelMessage(messageId: string): Promise<boolean> {
-    const path = `/v1/agents/${this.name}/messages/${encodeURIComponent(messageId)}`;
+    const sendId = this.#sender.tracker.getSendId(String(messageId).toLowerCase());
+    const query = sendId ? `?send_id=${sendId}` : "";
+    const path = `/v1/agents/${this.name}/messages/${encodeURIComponent(messageId)}${query}`;
     const { failure } = await this.#sender.transport.retryRequest<OutcomeJson>("DELETE", path);
     return failure?.may_have_been_processed === false;
   }

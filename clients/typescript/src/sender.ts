@@ -45,9 +45,9 @@ export class Sender {
       reply_to_expires_at: options.replyToExpiresAt,
     };
     const submission = { request, wrapRequest: wrapMessage, target: formatTarget(to, options) };
-    const { id } = (await this.#batcher.submitItem(submission, options, signal)) as OutcomeJson;
-    if (options.idempotencyKey) this.tracker.forgetEnding(`message/${id}`);
-    return id;
+    const outcome = (await this.#batcher.submitItem(submission, options, signal)) as OutcomeJson;
+    if (options.idempotencyKey) this.tracker.recordKeyedSend(outcome);
+    return outcome.id;
   }
 
   /** Repeats the submission for as long as the sender of `message` may wait. */
@@ -97,7 +97,9 @@ export class Sender {
     const wrapRequest = (encoded: string) =>
       `{"task_update":{"task":"${taskId}","request":${encoded}}}`;
     const submission = { request, wrapRequest, target: taskId, retryTimeoutMs };
-    return ((await this.#batcher.submitItem(submission, options)) as TaskChangeJson).message.id;
+    const { message } = (await this.#batcher.submitItem(submission, options)) as TaskChangeJson;
+    if (options.idempotencyKey) this.tracker.recordKeyedSend(message);
+    return message.id;
   }
 
   setTaskOwner(taskId: string, consumer: string): Promise<TaskJson> {

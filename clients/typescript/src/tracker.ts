@@ -15,7 +15,9 @@ import { isTerminal, type OutcomeJson, type Subject, type TaskJson } from "./typ
 /** Most subjects end within this time, and then need no query. */
 const QUERY_DELAY_MS = 100;
 /** Recent endings, for waiters that come late. A miss costs only the time until the query. */
-const RECENT_ENDING_CAPACITY = 8192;
+const RECENT_ENDING_CAPACITY = 16_384;
+/** At least half as many of the latest keyed sends keep their send id, which exceeds a batch. */
+const SEND_ID_CAPACITY = 65_536;
 /** Any other reason means that a node ended the task. */
 const WORKER_REASONS = ["handler_error", "too_large"];
 
@@ -28,6 +30,7 @@ export class Tracker {
   readonly #waiters = new Map<Subject, ((ending: Ending) => void)[]>();
   readonly #unqueried = new Set<Subject>();
   #recentEndings = new Map<Subject, Ending>();
+  #sendIds = new Map<string, string | undefined>();
   #isStarted = false;
   /** A query is useless before the stream is open. */
   #isStreamOpen = false;
@@ -58,6 +61,21 @@ export class Tracker {
     this.#recentEndings.delete(subject);
   }
 
+  /** From now on, the outcome's id means this send and no other with its idempotency key. */
+  recordKeyedSend({ id, send_id }: OutcomeJson): void {
+    this.forgetEnding(`message/${id}`);
+    this.#sendIds.delete(id);
+    this.#sendIds = evictOlderHalf(this.#sendIds, SEND_ID_CAPACITY).set(id, send_id);
+  }
+
+  getSendId(messageId: string): string | undefined {
+    return this.#sendIds.get(messageId);
+  }
+
+  waitForMessage(id: string): Promise<Ending> {
+    return this.waitForEnd(buildSubject(id, this.getSendId(id)));
+  }
+
   async fetchTask(id: string): Promise<TaskJson> {
     try {
       return await this.transport.retryRequest("GET", `/v1/agents/${this.agent}/tasks/${id}`);
@@ -73,8 +91,10 @@ export class Tracker {
     this.#isStreamOpen = true;
     this.#startQueries(0);
     for await (const event of stream) {
-      if (event.type === "outcome") this.#recordOutcome(event);
-      else if (event.type === "task") this.#recordTask(event);
+      if (event.type === "outcome") {
+        this.#recordOutcome(event, undefined);
+        if (event.send_id) this.#recordOutcome(event, event.send_id);
+      } else if (event.type === "task") this.#recordTask(event);
       else for (const subject of this.#waiters.keys()) this.#scheduleQuery(subject);
     }
   }
@@ -102,9 +122,9 @@ export class Tracker {
     this.#unqueried.clear();
     const keys = [];
     for (const subject of subjects) {
-      const [kind, id] = subject.split("/") as [string, string];
+      const [kind, id, send_id] = subject.split("/") as [string, string, string?];
       if (kind === "task") this.#recordTask(await this.fetchTask(id));
-      else keys.push({ agent: this.agent, id });
+      else keys.push({ agent: this.agent, id, send_id });
     }
     while (keys.length > 0) {
       const body = { messages: keys.splice(0, MAX_BATCH_ITEMS) };
@@ -113,13 +133,15 @@ export class Tracker {
         "/v1/batch/outcomes",
         body,
       );
-      for (const outcome of items) this.#recordOutcome(outcome);
+      items.forEach((outcome, index) =>
+        this.#recordOutcome(outcome, body.messages[index]?.send_id),
+      );
     }
   }
 
-  #recordOutcome({ id, state, failure }: OutcomeJson): void {
+  #recordOutcome({ id, state, failure }: OutcomeJson, sendId: string | undefined): void {
     const error = failure && new DeliveryError(id, failure.reason, failure.may_have_been_processed);
-    if (state !== "pending") this.#recordEnd(`message/${id}`, error);
+    if (state !== "pending") this.#recordEnd(buildSubject(id, sendId), error);
   }
 
   #recordTask({ id, state, reason }: TaskJson): void {
@@ -129,9 +151,7 @@ export class Tracker {
   }
 
   #recordEnd(subject: Subject, ending: Ending): void {
-    if (this.#recentEndings.size >= RECENT_ENDING_CAPACITY) {
-      this.#recentEndings = new Map([...this.#recentEndings].slice(RECENT_ENDING_CAPACITY / 2));
-    }
+    this.#recentEndings = evictOlderHalf(this.#recentEndings, RECENT_ENDING_CAPACITY);
     this.#recentEndings.set(subject, ending);
     this.#waiters.get(subject)?.forEach((resolve) => resolve(ending));
     this.#waiters.delete(subject);
@@ -144,4 +164,14 @@ export class Tracker {
     this.#waiters.clear();
     this.#unqueried.clear();
   }
+}
+
+/** Without a `sendId`, the subject is whichever message has the id. */
+function buildSubject(id: string, sendId: string | undefined): Subject {
+  return sendId ? `message/${id}/${sendId}` : `message/${id}`;
+}
+
+/** Returns `entries` itself while it is smaller than `capacity`. */
+function evictOlderHalf<K, V>(entries: Map<K, V>, capacity: number): Map<K, V> {
+  return entries.size < capacity ? entries : new Map([...entries].slice(capacity / 2));
 }

@@ -143,6 +143,7 @@ export interface MessageJson {
 
 export interface OutcomeJson {
   id: string;
+  send_id?: string;
   state: "pending" | "delivered" | "failed";
   failure?: { reason: string; may_have_been_processed: boolean };
 }

@@ -1,7 +1,9 @@
 //! Sending as one agent: messages, requests and tasks.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
+
+use zoweave_types::collections::Cache;
 
 use crate::batcher::{Batcher, build_result_error};
 use crate::replies::{OpenCall, PendingReply, ReplyQueue};
@@ -15,6 +17,8 @@ use crate::{Client, Delivery, Error, Result, Task, lock_mutex, spawn_call};
 const CREATION_WAIT: Duration = Duration::from_secs(30);
 /// The lifetime of a request whose `ttl_ms` is absent.
 const DEFAULT_REQUEST_TTL_MS: u64 = 60_000;
+/// The cache keeps at least half as many of the latest keyed sends, which exceeds a batch.
+const SEND_ID_CAPACITY: usize = 65_536;
 
 /// One agent of a node. Clones share their batches and connections.
 ///
@@ -30,6 +34,8 @@ struct Shared {
     info: AgentInfo,
     batcher: Batcher,
     tracker: OnceLock<Tracker>,
+    /// Of the latest message under each of the application's idempotency keys.
+    send_ids: Mutex<Cache<MessageId, Option<SendId>>>,
     replies: ReplyQueue,
 }
 
@@ -56,6 +62,7 @@ impl Agent {
         Self(Arc::new(Shared {
             batcher: Batcher::start(client.clone(), info.name.clone()),
             tracker: OnceLock::new(),
+            send_ids: Mutex::new(Cache::new(SEND_ID_CAPACITY)),
             replies: ReplyQueue::new(),
             client,
             info,
@@ -102,24 +109,37 @@ impl Agent {
         let keyed_agent = request.idempotency_key.is_some().then(|| self.clone());
         let submission = self.0.batcher.submit_item(Submission::Message(request), Duration::ZERO);
         async move {
-            let SubmissionResult::Message(Outcome { id, .. }) = submission.await? else {
+            let SubmissionResult::Message(outcome) = submission.await? else {
                 return Err(build_result_error());
             };
             if let Some(agent) = keyed_agent {
-                agent.forget_ending(Subject::Message(id));
+                agent.record_keyed_send(&outcome);
             }
-            Ok(id)
+            Ok(outcome.id)
         }
     }
 
     /// Waits until a submitted message is delivered. A failed one yields [`Error::Failed`].
     pub async fn wait_for_outcome(&self, id: MessageId) -> Result<()> {
-        self.wait_for_end(Subject::Message(id)).await
+        self.wait_for_send(id, self.get_message_key(id).send_id).await
+    }
+
+    /// As [`Self::wait_for_outcome`], for a message that was sent through [`Client`] or by another
+    /// process. `send_id` is from the response to that send.
+    pub async fn wait_for_send(&self, id: MessageId, send_id: Option<SendId>) -> Result<()> {
+        self.wait_for_end(Subject::from_message(id, send_id)).await
+    }
+
+    /// The key has a `send_id` if this agent has recently submitted `id` with an idempotency key.
+    pub fn get_message_key(&self, id: MessageId) -> MessageKey {
+        let send_id = lock_mutex(&self.0.send_ids).get(&id).copied().flatten();
+        MessageKey { agent: self.name().clone(), id, send_id }
     }
 
     /// Ends a pending message. Returns whether it is certain that no handler got it.
     pub async fn cancel_message(&self, id: MessageId) -> Result<bool> {
-        let outcome = retry_call(|| self.client().cancel_message(self.name(), id)).await?;
+        let key = self.get_message_key(id);
+        let outcome = retry_call(|| self.client().cancel_message_by_key(&key)).await?;
         Ok(outcome.failure.is_some_and(|failure| !failure.may_have_been_processed))
     }
 
@@ -254,13 +274,27 @@ impl Agent {
         submission: Submission,
         retry_timeout: Duration,
     ) -> impl Future<Output = Result<TaskChange>> + use<> {
+        let idempotency_key = match &submission {
+            Submission::Message(request) => &request.idempotency_key,
+            Submission::Task(request) => &request.idempotency_key,
+            Submission::TaskUpdate { request, .. } => &request.idempotency_key,
+        };
+        let keyed_agent = idempotency_key.is_some().then(|| self.clone());
         let submission = self.0.batcher.submit_item(submission, retry_timeout);
         async {
-            match submission.await? {
-                SubmissionResult::Task(change) => Ok(change),
-                _ => Err(build_result_error()),
+            let SubmissionResult::Task(change) = submission.await? else {
+                return Err(build_result_error());
+            };
+            if let Some(agent) = keyed_agent {
+                agent.record_keyed_send(&change.message);
             }
+            Ok(change)
         }
+    }
+
+    fn record_keyed_send(&self, outcome: &Outcome) {
+        lock_mutex(&self.0.send_ids).insert(outcome.id, outcome.send_id);
+        self.forget_ending(Subject::Message(outcome.id));
     }
 
     fn open_call(&self) -> OpenCall {

@@ -159,12 +159,20 @@ impl Client {
     }
 
     pub async fn get_message(&self, agent: &Name, id: MessageId) -> Result<MessageInfo> {
-        self.get(&format!("/v1/agents/{agent}/messages/{id}")).await
+        self.get_message_by_key(&MessageKey { agent: agent.clone(), id, send_id: None }).await
+    }
+
+    pub async fn get_message_by_key(&self, key: &MessageKey) -> Result<MessageInfo> {
+        self.get(&format_message_path(key)).await
     }
 
     /// Cancels a pending message, and returns its final outcome, which can also be `delivered`.
     pub async fn cancel_message(&self, agent: &Name, id: MessageId) -> Result<Outcome> {
-        self.delete(&format!("/v1/agents/{agent}/messages/{id}")).await
+        self.cancel_message_by_key(&MessageKey { agent: agent.clone(), id, send_id: None }).await
+    }
+
+    pub async fn cancel_message_by_key(&self, key: &MessageKey) -> Result<Outcome> {
+        self.delete(&format_message_path(key)).await
     }
 
     /// Returns one page of the pending messages.
@@ -387,4 +395,9 @@ fn unpack_results<T>(batch: Batch<ItemResult<T>>) -> BatchResults<T> {
 /// Converts a duration for a request field whose name ends in `_ms`.
 pub fn to_milliseconds(duration: Duration) -> u64 {
     duration.as_millis().try_into().unwrap_or(u64::MAX)
+}
+
+fn format_message_path(MessageKey { agent, id, send_id }: &MessageKey) -> String {
+    let query = send_id.map(|send_id| format!("?send_id={send_id}")).unwrap_or_default();
+    format!("/v1/agents/{agent}/messages/{id}{query}")
 }

@@ -19,12 +19,21 @@ use crate::{Client, Error, EventStream, Result, lock_mutex};
 /// Most subjects end within this time, and then need no query.
 const QUERY_DELAY: Duration = Duration::from_millis(100);
 /// Recent endings, for waiters that come late. A miss costs only the time until the query.
-const RECENT_ENDING_CAPACITY: usize = 8192;
+const RECENT_ENDING_CAPACITY: usize = 16_384;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Subject {
+    /// Whichever message has the id.
     Message(MessageId),
+    /// One of the messages with an idempotency key.
+    Send(MessageId, SendId),
     Task(TaskId),
+}
+
+impl Subject {
+    pub(crate) fn from_message(id: MessageId, send_id: Option<SendId>) -> Self {
+        send_id.map_or(Self::Message(id), |send_id| Self::Send(id, send_id))
+    }
 }
 
 pub(crate) struct Tracker {
@@ -116,7 +125,12 @@ impl Shared {
     async fn read_events(&self, mut stream: EventStream) -> Result<std::convert::Infallible> {
         loop {
             match stream.receive_event().await?.data {
-                EventData::Outcome(outcome) => self.record_outcome(&outcome),
+                EventData::Outcome(outcome) => {
+                    self.record_outcome(Subject::Message(outcome.id), &outcome);
+                    if let Some(send_id) = outcome.send_id {
+                        self.record_outcome(Subject::Send(outcome.id, send_id), &outcome);
+                    }
+                }
                 EventData::Task(task) if task.state.is_terminal() => {
                     self.record_task_end(task.id, task.reason)
                 }
@@ -134,11 +148,11 @@ impl Shared {
         loop {
             let subjects = std::mem::take(&mut lock_mutex(&self.state).unqueried);
             let mut messages = Vec::new();
+            let build_key = |id, send_id| MessageKey { agent: self.agent.clone(), id, send_id };
             for subject in subjects {
                 match subject {
-                    Subject::Message(id) => {
-                        messages.push(MessageKey { agent: self.agent.clone(), id })
-                    }
+                    Subject::Message(id) => messages.push(build_key(id, None)),
+                    Subject::Send(id, send_id) => messages.push(build_key(id, Some(send_id))),
                     Subject::Task(id) => self.query_task(id).await?,
                 }
             }
@@ -148,8 +162,9 @@ impl Shared {
                     wait_ms: 0,
                     until: WaitCondition::AllFinal,
                 };
-                for outcome in retry_call(|| self.client.wait_for_outcomes(&request)).await? {
-                    self.record_outcome(&outcome);
+                let outcomes = retry_call(|| self.client.wait_for_outcomes(&request)).await?;
+                for (key, outcome) in chunk.iter().zip(outcomes) {
+                    self.record_outcome(Subject::from_message(key.id, key.send_id), &outcome);
                 }
             }
             self.has_unqueried.notified().await;
@@ -169,9 +184,9 @@ impl Shared {
         Ok(())
     }
 
-    fn record_outcome(&self, outcome: &Outcome) {
+    fn record_outcome(&self, subject: Subject, outcome: &Outcome) {
         if outcome.is_final() {
-            self.record_end(Subject::Message(outcome.id), outcome.failure);
+            self.record_end(subject, outcome.failure);
         }
     }
 

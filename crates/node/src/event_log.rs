@@ -246,7 +246,9 @@ mod tests {
         }
 
         fn publish_outcomes(&mut self, agent: &str, count: usize) {
-            let outcome = Outcome::from_result(agent.parse().unwrap(), MessageId::MIN, Ok(()));
+            let (agent, id) = (agent.parse().unwrap(), MessageId::MIN);
+            let key = zoweave_client::types::MessageKey { agent, id, send_id: None };
+            let outcome = Outcome::from_result(key, Ok(()));
             for _ in 0..count {
                 self.log.publish(self.io.now, EventData::Outcome(outcome.clone()));
             }

@@ -59,12 +59,15 @@ class AsyncAgent:
         # The node would refuse the whole query that the id shares with other calls.
         if not re.fullmatch("[0-9a-f]{32}", message_id := str(message_id).strip().lower()):
             raise ApiError("invalid_request", f"{message_id = } is not 32 hexadecimal digits")
-        if error := await self._sender.tracker.wait_for_end(("message", message_id)):
+        tracker = self._sender.tracker
+        if error := await tracker.wait_for_end(tracker.build_message_subject(message_id)):
             raise error
 
     async def cancel_message(self, message_id: str) -> bool:
         """Ends a pending message. Returns whether it is certain that no handler got it."""
         path = f"/v1/agents/{self.name}/messages/{quote(message_id, safe='')}"
+        if send_id := self._sender.tracker.get_send_id(message_id.lower()):
+            path += f"?send_id={send_id}"
         outcome = await self._sender.transport.retry_request("DELETE", path)
         return outcome.get("failure", {}).get("may_have_been_processed") is False
 
@@ -150,7 +153,8 @@ class AsyncAgent:
             await self._sender.wait_until_empty()
 
     async def _report_failure(self, message_id: str, route: ReplyRoute) -> None:
-        if error := await self._sender.tracker.wait_for_end(("message", message_id)):
+        tracker = self._sender.tracker
+        if error := await tracker.wait_for_end(tracker.build_message_subject(message_id)):
             route.set_error(error)
 
     async def _get_recipient(self, address: str, message_id: str) -> str:

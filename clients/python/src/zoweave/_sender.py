@@ -42,7 +42,7 @@ class Sender:
         )
         message_id: str = outcome["id"]
         if "idempotency_key" in options:
-            self.tracker.forget_ending(("message", message_id))
+            self.tracker.record_keyed_send(outcome)
         return message_id
 
     async def submit_reply(self, message: Message, payload: object) -> None:
@@ -82,6 +82,8 @@ class Sender:
     ) -> str:
         template = b'{"task_update":{"task":"%b","request":%%b}}' % task_id.encode()
         change = await self._batcher.submit_item(template, task_id, request, options, retry_timeout)
+        if "idempotency_key" in options:
+            self.tracker.record_keyed_send(change["message"])
         return str(change["message"]["id"])
 
     async def set_task_owner(self, task_id: str, consumer: str) -> JsonObject:

@@ -15,7 +15,9 @@ from ._types import TERMINAL_STATES, WORKER_REASONS, JsonObject, Subject
 # Most subjects end within this many seconds, and then need no query.
 _QUERY_DELAY = 0.1
 # Recent endings, for waiters that come late. A miss costs only the time until the query.
-_RECENT_ENDING_CAPACITY = 8192
+_RECENT_ENDING_CAPACITY = 16_384
+# The latest keyed sends whose send_id is kept. It exceeds a batch.
+_SEND_ID_CAPACITY = 32_768
 
 
 class Tracker:
@@ -26,6 +28,7 @@ class Tracker:
         self._unqueried: set[Subject] = set()
         self._has_unqueried = asyncio.Event()
         self._recent_endings: OrderedDict[Subject, BaseException | None] = OrderedDict()
+        self._send_ids: OrderedDict[str, str | None] = OrderedDict()
         self._is_closed = False
         self._background: asyncio.Task[None] | None = None
 
@@ -46,6 +49,20 @@ class Tracker:
     def forget_ending(self, subject: Subject) -> None:
         """An application can use an idempotency key again after its first message has expired."""
         self._recent_endings.pop(subject, None)
+
+    def record_keyed_send(self, outcome: JsonObject) -> None:
+        """From now on, the outcome's id means this send and no other with its idempotency key."""
+        self.forget_ending(("message", outcome["id"]))
+        self._send_ids[outcome["id"]] = outcome.get("send_id")
+        self._send_ids.move_to_end(outcome["id"])
+        if len(self._send_ids) > _SEND_ID_CAPACITY:
+            self._send_ids.popitem(last=False)
+
+    def get_send_id(self, message_id: str) -> str | None:
+        return self._send_ids.get(message_id)
+
+    def build_message_subject(self, message_id: str) -> Subject:
+        return _build_subject(message_id, self.get_send_id(message_id))
 
     async def fetch_task(self, task_id: str) -> JsonObject:
         try:
@@ -76,7 +93,9 @@ class Tracker:
     async def _read_events(self, stream: EventStream) -> None:
         async for event in stream:
             if event["type"] == "outcome":
-                self._record_outcome(event)
+                self._record_outcome(("message", event["id"]), event)
+                if send_id := event.get("send_id"):
+                    self._record_outcome(_build_subject(event["id"], send_id), event)
             elif event["type"] == "task":
                 self._record_task(event)
             elif event["type"] == "gap":
@@ -92,23 +111,26 @@ class Tracker:
                 if kind == "task":
                     self._record_task(await self.fetch_task(subject_id))
                 else:
-                    keys.append({"agent": self._agent, "id": subject_id})
+                    message_id, _, send_id = subject_id.partition("/")
+                    keys.append(
+                        {"agent": self._agent, "id": message_id, "send_id": send_id or None}
+                    )
             for start in range(0, len(keys), MAX_BATCH_ITEMS):
                 body = {"messages": keys[start : start + MAX_BATCH_ITEMS]}
                 response = await self._transport.retry_request("POST", "/v1/batch/outcomes", body)
-                for outcome in response["items"]:
-                    self._record_outcome(outcome)
+                for key, outcome in zip(body["messages"], response["items"], strict=True):
+                    self._record_outcome(_build_subject(outcome["id"], key["send_id"]), outcome)
             await self._has_unqueried.wait()
             await asyncio.sleep(_QUERY_DELAY)
 
-    def _record_outcome(self, outcome: JsonObject) -> None:
+    def _record_outcome(self, subject: Subject, outcome: JsonObject) -> None:
         if failure := outcome.get("failure"):
             error = DeliveryError(
                 outcome["id"], failure["reason"], failure["may_have_been_processed"]
             )
-            self._record_end(("message", outcome["id"]), error)
+            self._record_end(subject, error)
         elif outcome["state"] == "delivered":
-            self._record_end(("message", outcome["id"]), None)
+            self._record_end(subject, None)
 
     def _record_task(self, task: JsonObject) -> None:
         if (reason := task.get("reason")) and reason not in WORKER_REASONS:
@@ -133,3 +155,8 @@ class Tracker:
         self._unqueried.clear()
         for subject in list(self._waiters):
             self._wake_waiters(subject, error)
+
+
+def _build_subject(message_id: str, send_id: str | None) -> Subject:
+    """Without a send_id, the subject is whichever message has the id."""
+    return ("message", f"{message_id}/{send_id}" if send_id else message_id)

@@ -18,12 +18,7 @@ use crate::output::{Output, format_age, format_fields, format_optional, format_r
 #[derive(Debug, clap::Subcommand)]
 pub enum MessageCommand {
     /// Show where a sent message is and why it waits
-    Show {
-        id: MessageId,
-        /// The sending agent [default: search all agents]
-        #[arg(long)]
-        agent: Option<Name>,
-    },
+    Show(SentMessage),
     /// List the sent messages that are still pending
     List {
         /// Only the messages of this agent
@@ -40,15 +35,21 @@ pub enum MessageCommand {
         agent: Option<Name>,
     },
     /// Cancel a pending message, and withdraw it from its recipient's mailbox or inbox
-    Cancel {
-        id: MessageId,
-        /// The sending agent [default: search all agents]
-        #[arg(long)]
-        agent: Option<Name>,
-    },
+    Cancel(SentMessage),
     /// Manage received messages that no consumer acknowledged
     #[command(subcommand)]
     DeadLetters(DeadLettersCommand),
+}
+
+#[derive(Debug, clap::Args)]
+pub struct SentMessage {
+    id: MessageId,
+    /// The sending agent [default: search all agents]
+    #[arg(long)]
+    agent: Option<Name>,
+    /// The send_id that `send --json` printed, if the idempotency key is used more than once
+    #[arg(long)]
+    send_id: Option<SendId>,
 }
 
 #[derive(Debug, clap::Subcommand)]
@@ -101,9 +102,9 @@ enum Payloads {
 impl MessageCommand {
     pub async fn run(self, client: Client, output: Output) -> Result<()> {
         match self {
-            Self::Show { id, agent } => {
-                for sender in find_senders(&client, id, agent).await? {
-                    let query = async || client.get_message(&sender, id).await;
+            Self::Show(message) => {
+                for key in find_message_keys(&client, message).await? {
+                    let query = async || client.get_message_by_key(&key).await;
                     print_message_info(
                         output,
                         &query_current_waits(query, |info| info.age_ms).await?,
@@ -113,7 +114,7 @@ impl MessageCommand {
             }
             Self::List { agent, limit } => list_messages(&client, output, agent, limit).await,
             Self::Backlog { agent } => print_backlog(&client, output, agent).await,
-            Self::Cancel { id, agent } => cancel_message(&client, output, id, agent).await,
+            Self::Cancel(message) => cancel_message(&client, output, message).await,
             Self::DeadLetters(DeadLettersCommand::List(filter)) => {
                 list_dead_letters(&client, output, filter).await
             }
@@ -153,15 +154,19 @@ impl MessageCommand {
     }
 }
 
-/// Returns `agent`, or else each agent that has sent a message `id`. Ids are unique only per sender.
-async fn find_senders(client: &Client, id: MessageId, agent: Option<Name>) -> Result<Vec<Name>> {
+/// Returns the key for `agent`, or else for each agent that has sent a message `id`. Ids are unique only per sender.
+async fn find_message_keys(
+    client: &Client,
+    SentMessage { id, agent, send_id }: SentMessage,
+) -> Result<Vec<MessageKey>> {
+    let build_key = |agent| MessageKey { agent, id, send_id };
     let senders = match agent {
-        Some(agent) => return Ok(vec![agent]),
+        Some(agent) => return Ok(vec![build_key(agent)]),
         None => client.list_agents().await?,
     };
-    let mut names = Vec::new();
+    let mut keys = Vec::new();
     for batch in senders.chunks(MAX_BATCH_ITEMS) {
-        let messages = batch.iter().map(|sender| MessageKey { agent: sender.name.clone(), id });
+        let messages = batch.iter().map(|sender| build_key(sender.name.clone()));
         let request = OutcomesRequest {
             messages: messages.collect(),
             wait_ms: 0,
@@ -169,28 +174,24 @@ async fn find_senders(client: &Client, id: MessageId, agent: Option<Name>) -> Re
         };
         for outcome in client.wait_for_outcomes(&request).await? {
             // That is the outcome of a message of which the node has no record.
-            if outcome != Outcome::sender_restored(outcome.agent.clone(), id) {
-                names.push(outcome.agent);
+            if outcome != Outcome::sender_restored(build_key(outcome.agent.clone())) {
+                keys.push(outcome.key());
             }
         }
     }
-    ensure!(!names.is_empty(), "the node has no record of a sent message {id}");
-    Ok(names)
+    ensure!(!keys.is_empty(), "the node has no record of a sent message {id}");
+    Ok(keys)
 }
 
-async fn cancel_message(
-    client: &Client,
-    output: Output,
-    id: MessageId,
-    agent: Option<Name>,
-) -> Result<()> {
-    let senders = find_senders(client, id, agent).await?;
+async fn cancel_message(client: &Client, output: Output, message: SentMessage) -> Result<()> {
+    let id = message.id;
+    let keys = find_message_keys(client, message).await?;
     ensure!(
-        senders.len() == 1,
+        keys.len() == 1,
         "{} agents have sent a message {id}; select one with --agent",
-        senders.len()
+        keys.len()
     );
-    let outcome = client.cancel_message(&senders[0], id).await?;
+    let outcome = client.cancel_message_by_key(&keys[0]).await?;
     let text = match outcome.failure {
         Some(Failure { reason: FailureReason::Canceled, may_have_been_processed: false }) => {
             "Canceled. The message never left this node."

@@ -74,12 +74,13 @@ impl SendCommand {
                 Ok(info) => Some(format!("message {id} is waiting for {}", info.waiting_for?)),
                 Err(error) => Some(format!("waiting: {error}")),
             };
-            let result = match report_wait_reasons(agent.wait_for_outcome(id), get_reason).await {
+            let wait = agent.wait_for_send(id, outcome.send_id);
+            let result = match report_wait_reasons(wait, get_reason).await {
                 Err(Error::Failed(failure)) => Err(failure),
                 Err(error) => return Err(error).context(format!("message {id} is queued")),
                 Ok(()) => Ok(()),
             };
-            outcome = Outcome::from_result(from, id, result);
+            outcome = Outcome::from_result(outcome.key(), result);
         }
         let state = if self.wait { format!(" {}", outcome.state) } else { String::new() };
         output.print(&outcome, format_args!("{}{state}", outcome.id))?;

@@ -85,7 +85,19 @@ async fn message_is_offered_until_it_is_acknowledged() {
         client.send_text("POST /v1/agents/alice/messages", "Idempotency-Key: order-1\r\n", body)
     };
     let id = MessageId::from_idempotency_key("order-1");
-    assert_eq!(send_message(), json!({"agent": "alice", "id": id, "state": "pending"}));
+    let sent = send_message();
+    let send_id = sent["send_id"].as_str().unwrap();
+    assert_eq!(sent, json!({"agent": "alice", "id": id, "send_id": send_id, "state": "pending"}));
+    let call_message = |method, suffix: &str| {
+        client.send_text(&format!("{method} /v1/agents/alice/messages/{id}{suffix}"), "", "")
+    };
+    assert_eq!(call_message("GET", &format!("/outcome?wait_ms=1&send_id={send_id}")), sent);
+    let other_send = "?send_id=0000000000000000";
+    let outcome = call_message("GET", &format!("/outcome{other_send}"));
+    assert_eq!(outcome["failure"]["reason"], "sender_restored");
+    for method in ["GET", "DELETE"] {
+        assert_eq!(call_message(method, other_send)["error"]["code"], "not_found");
+    }
     let (header, body) =
         ("Idempotency-Key: \"order-1\"\r\n", r#"{"to":"bob","payload":{"json":[1, null]}}"#);
     assert_eq!(client.send_text("POST /v1/agents/alice/messages", header, body)["id"], json!(id));

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{
-    Address, AgentId, Failure, FailureReason, Headers, MessageId, Name, Payload, TaskId, Timestamp,
-    WaitInfo, is_default,
+    Address, AgentId, Failure, FailureReason, Headers, MessageId, Name, Payload, SendId, TaskId,
+    Timestamp, WaitInfo, is_default,
 };
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -64,6 +64,10 @@ impl SendRequest {
 pub struct MessageKey {
     pub agent: Name,
     pub id: MessageId,
+    /// The `send_id` in the response to the send. If present, the key matches no other message with
+    /// the same idempotency key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub send_id: Option<SendId>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -85,6 +89,10 @@ pub struct Outcome {
     /// The sender.
     pub agent: Name,
     pub id: MessageId,
+    /// Distinguishes the messages with one idempotency key. Absent if version 0.1 or 0.2 accepted
+    /// the message, or if the node has no record of it and the query had no `send_id`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub send_id: Option<SendId>,
     pub state: MessageState,
     /// Present if `state` is `failed`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -92,21 +100,21 @@ pub struct Outcome {
 }
 
 impl Outcome {
-    pub fn pending(agent: Name, id: MessageId) -> Self {
-        Self { agent, id, state: MessageState::Pending, failure: None }
+    pub fn pending(MessageKey { agent, id, send_id }: MessageKey) -> Self {
+        Self { agent, id, send_id, state: MessageState::Pending, failure: None }
     }
 
     /// Returns `delivered` for `Ok`, and `failed` for `Err`.
-    pub fn from_result(agent: Name, id: MessageId, result: Result<(), Failure>) -> Self {
+    pub fn from_result(key: MessageKey, result: Result<(), Failure>) -> Self {
         let state = if result.is_ok() { MessageState::Delivered } else { MessageState::Failed };
-        Self { agent, id, state, failure: result.err() }
+        Self { state, failure: result.err(), ..Self::pending(key) }
     }
 
     /// The answer to a client that awaits a message of which the node has no record.
-    pub fn sender_restored(agent: Name, id: MessageId) -> Self {
+    pub fn sender_restored(key: MessageKey) -> Self {
         let failure =
             Failure { reason: FailureReason::SenderRestored, may_have_been_processed: true };
-        Self::from_result(agent, id, Err(failure))
+        Self::from_result(key, Err(failure))
     }
 
     pub fn is_final(&self) -> bool {
@@ -114,7 +122,7 @@ impl Outcome {
     }
 
     pub fn key(&self) -> MessageKey {
-        MessageKey { agent: self.agent.clone(), id: self.id }
+        MessageKey { agent: self.agent.clone(), id: self.id, send_id: self.send_id }
     }
 }
 

@@ -8,7 +8,7 @@ use rmcp::{tool, tool_router};
 use serde::Deserialize;
 use serde_json::json;
 use zoweave_client::types::{
-    Address, ApiError, MessageId, MessageKey, OutcomesRequest, SendRequest, WaitCondition,
+    Address, ApiError, MessageKey, Outcome, OutcomesRequest, SendRequest, WaitCondition,
 };
 use zoweave_client::{Error, retry_call, to_milliseconds};
 
@@ -56,6 +56,8 @@ struct RequestArguments {
 #[serde(deny_unknown_fields)]
 struct OutcomeArguments {
     message_id: String,
+    /// The send_id that send_message returned, if it returned one.
+    send_id: Option<String>,
     /// How long to wait while the message is pending. The default is 0, and the limit 50.
     wait_seconds: Option<u32>,
 }
@@ -114,7 +116,8 @@ impl McpServer {
         let id =
             self.agent.submit(SendRequest { idempotency_key, retry, headers, ..request }).await?;
         // The message is queued, so a failed query must not look like a failed send.
-        self.describe_outcome(id, wait).await.or_else(|_| describe_pending_message(id))
+        let key = self.agent.get_message_key(id);
+        self.describe_outcome(key.clone(), wait).await.or_else(|_| describe_pending_message(key))
     }
 
     /// Returns whether a sent message is `pending`, `delivered` or `failed`. Sending a failed one
@@ -125,7 +128,11 @@ impl McpServer {
         Parameters(arguments): Parameters<OutcomeArguments>,
     ) -> ToolResult {
         let id = parse_argument("message_id", &arguments.message_id)?;
-        self.describe_outcome(id, parse_wait(arguments.wait_seconds, 0)?).await
+        let mut key = self.agent.get_message_key(id);
+        if let Some(send_id) = arguments.send_id {
+            key.send_id = Some(parse_argument("send_id", &send_id)?);
+        }
+        self.describe_outcome(key, parse_wait(arguments.wait_seconds, 0)?).await
     }
 
     /// Sends a message to a peer that answers within seconds, and returns its reply. For longer
@@ -225,24 +232,25 @@ impl McpServer {
         let headers = extract_trace_context(&context);
         let id = self.agent.submit(SendRequest { headers, ..message.build_reply(payload) }).await?;
         self.inbox.acknowledge_messages(&[arguments.handle]);
-        describe_pending_message(id)
+        describe_pending_message(self.agent.get_message_key(id))
     }
 
-    async fn describe_outcome(&self, id: MessageId, wait: Duration) -> ToolResult {
+    async fn describe_outcome(&self, key: MessageKey, wait: Duration) -> ToolResult {
         let request = OutcomesRequest {
-            messages: vec![MessageKey { agent: self.agent.name().clone(), id }],
+            messages: vec![key.clone()],
             wait_ms: to_milliseconds(wait),
             until: WaitCondition::AllFinal,
         };
-        let Some(outcome) = self.agent.client().wait_for_outcomes(&request).await?.pop() else {
-            return describe_pending_message(id);
+        let outcome = self.agent.client().wait_for_outcomes(&request).await?.pop();
+        let Some(Outcome { id, send_id, state, failure, .. }) = outcome else {
+            return describe_pending_message(key);
         };
         build_result(
-            json!({ "message_id": id, "state": outcome.state, "failure": outcome.failure }),
+            json!({ "message_id": id, "send_id": send_id, "state": state, "failure": failure }),
         )
     }
 }
 
-fn describe_pending_message(id: MessageId) -> ToolResult {
-    build_result(json!({ "message_id": id, "state": "pending" }))
+fn describe_pending_message(key: MessageKey) -> ToolResult {
+    build_result(json!({ "message_id": key.id, "send_id": key.send_id, "state": "pending" }))
 }

@@ -137,9 +137,11 @@ impl Application {
             (Vec::from_iter(tracker.pending.clone()), tracker.open_tasks.clone())
         };
         for chunk in pending.chunks(MAX_BATCH_ITEMS) {
-            let keys = chunk
-                .iter()
-                .map(|&(id, sender)| MessageKey { agent: format_agent_name(sender), id });
+            let keys = chunk.iter().map(|&(id, sender)| MessageKey {
+                agent: format_agent_name(sender),
+                id,
+                send_id: None,
+            });
             let request = OutcomesRequest {
                 messages: keys.collect(),
                 wait_ms: 0,

@@ -141,6 +141,10 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for Query<T> {
 }
 
 impl Wait {
+    pub(super) fn new(wait_ms: Option<u64>) -> Self {
+        Self { wait_ms }
+    }
+
     pub(super) fn get_duration(&self, default: Duration) -> Result<Duration, ApiError> {
         self.wait_ms.map(check_wait).transpose()?;
         Ok(self.wait_ms.map_or(default, Duration::from_millis))

@@ -10,7 +10,7 @@ use zoweave_client::types::{
 };
 use zoweave_node::command::{OutboxCommand, TasksCommand};
 use zoweave_node::{Command, Reply};
-use zoweave_protocol::{AgentId, MessageId, Payload, TaskId};
+use zoweave_protocol::{AgentId, MessageId, Payload, SendId, TaskId};
 
 use super::Call;
 use crate::world::World;
@@ -30,6 +30,8 @@ pub enum MessageRequest {
 pub(crate) struct Message {
     pub sender: Agent,
     pub id: MessageId,
+    /// From the node's answer to the submission.
+    send_id: Option<SendId>,
     pub request: MessageRequest,
     /// The final outcome, or the node's refusal.
     pub result: Option<Result<Outcome, ApiError>>,
@@ -74,7 +76,7 @@ impl Messages {
         let key = request.idempotency_fields().0.get_or_insert(format!("message-{}", index.0));
         let id = MessageId::from_idempotency_key(key);
         self.indexes.entry((sender.id, id)).or_default().push(index);
-        self.messages.push(Message { sender, id, request, result: None });
+        self.messages.push(Message { sender, id, send_id: None, request, result: None });
         index
     }
 
@@ -140,8 +142,13 @@ impl Sender {
             calls.push((Call::Submit(batch), command));
         }
         for batch in self.unwatched.chunks(MAX_BATCH_LENGTH) {
-            let keys = (batch.iter().map(|index| messages.get_message(*index)))
-                .map(|message| MessageKey { agent: message.sender.name.clone(), id: message.id });
+            let keys = (batch.iter().map(|index| messages.get_message(*index))).map(|message| {
+                MessageKey {
+                    agent: message.sender.name.clone(),
+                    id: message.id,
+                    send_id: message.send_id,
+                }
+            });
             let until = WaitCondition::AnyFinal;
             let request = OutcomesRequest { messages: keys.collect(), wait_ms: MAX_WAIT_MS, until };
             let command = OutboxCommand::WaitForOutcomes(request);
@@ -159,13 +166,14 @@ impl Sender {
         reply: Option<Reply>,
     ) -> bool {
         self.is_submitting = false;
-        let results: Vec<Result<Option<TaskId>, ApiError>> = match reply {
+        let results: Vec<Result<(Outcome, Option<TaskId>), ApiError>> = match reply {
             Some(Reply::Sent(results)) => {
-                results.into_iter().map(|result| result.map(|_| None)).collect()
+                results.into_iter().map(|result| result.map(|outcome| (outcome, None))).collect()
             }
-            Some(Reply::TasksChanged(results)) => {
-                results.into_iter().map(|result| Ok(Some(result?.task.id))).collect()
-            }
+            Some(Reply::TasksChanged(results)) => results
+                .into_iter()
+                .map(|result| result.map(|change| (change.message, Some(change.task.id))))
+                .collect(),
             Some(Reply::Error(error)) => vec![Err(error); batch.len()],
             _ => Vec::new(),
         };
@@ -181,9 +189,13 @@ impl Sender {
                 continue;
             };
             match &result {
-                Ok(_) => self.unwatched.push(message),
+                Ok((outcome, _)) => {
+                    messages.messages[message.0].send_id = outcome.send_id;
+                    self.unwatched.push(message);
+                }
                 Err(error) => messages.messages[message.0].result = Some(Err(error.clone())),
             }
+            let result = result.map(|(_, task)| task);
             world.record_observation(Observation::MessageSubmitted { message, result });
         }
         retry_count == 0

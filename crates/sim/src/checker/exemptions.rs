@@ -36,8 +36,6 @@ pub enum Exemption {
     ClockError,
     /// Downtime beyond `max_clock_skew` counts only after a hub's answer or a minute.
     UnconfirmedDowntime,
-    /// Bug 26.3: a restored sender reports the outcome of an earlier message with the same key.
-    OutcomeOfEarlierSend,
     /// Order holds within one outbox.
     OrderAcrossOutboxes,
     /// The history does not say whether an expired update was transmitted.

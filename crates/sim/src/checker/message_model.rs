@@ -92,14 +92,6 @@ impl<'a> MessageModel<'a> {
         })
     }
 
-    /// Whether an earlier message with the same sender and id ended with `outcome`.
-    pub fn has_earlier_outcome(&self, index: MessageIndex, outcome: &Outcome) -> bool {
-        let sender = self.get_message(index).sender.id;
-        self.messages
-            .range(..index)
-            .any(|(_, earlier)| earlier.sender.id == sender && earlier.outcome == Some(outcome))
-    }
-
     fn find_task_peer(&self, task: TaskId, agent: AgentId) -> Option<AgentId> {
         let request = self.find_task_request(task)?;
         if request.sender.id == agent { request.recipient } else { Some(request.sender.id) }

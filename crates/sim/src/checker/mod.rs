@@ -100,12 +100,7 @@ pub(crate) fn check_records<'a>(
     ];
     for record in records {
         for (property, check) in &mut checks {
-            if let Err(detail) = check.check_record(model, record)
-                && !model.apply_exemption(
-                    Exemption::OutcomeOfEarlierSend,
-                    model.is_revived_outcome(record),
-                )
-            {
+            if let Err(detail) = check.check_record(model, record) {
                 return Err(Violation { property: *property, time: record.time, detail });
             }
         }

@@ -312,17 +312,6 @@ impl<'a> Model<'a> {
         is_applicable
     }
 
-    /// Whether `record` is an outcome that a restore has brought back for a reused key.
-    pub(super) fn is_revived_outcome(&self, record: &Record) -> bool {
-        let Observation::MessageFinished { message: index, ref outcome } = record.observation
-        else {
-            return false;
-        };
-        let message = self.messages.get_message(index);
-        self.get_host(Host::Node(message.sender.node)).restore_index > message.creation_index
-            && self.messages.has_earlier_outcome(index, outcome)
-    }
-
     /// Returns the clock error at the nodes of both sides, since the message or its task was created.
     pub(super) fn compute_clock_error(&self, message: &Message) -> Duration {
         let agents = self.agents.keys().filter(|id| message.any_agent(|agent| agent == **id));

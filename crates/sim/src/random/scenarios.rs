@@ -234,7 +234,8 @@ impl Driver {
         self.run_for_hops(10);
         let index = self.messages.len() - 1 - self.choose_biased_index(self.messages.len());
         let (message, [sender, _]) = self.messages[index].clone();
-        let key = MessageKey { agent: sender.name, id: self.simulation.get_message_id(message) };
+        let id = self.simulation.get_message_id(message);
+        let key = MessageKey { agent: sender.name, id, send_id: None };
         let observation = Observation::CancellationRequested { sender: sender.id, id: key.id };
         self.simulation.world.record_observation(observation);
         self.simulation.submit_command(sender.node, OutboxCommand::Cancel(key));

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use serde::Deserialize;
+use utoipa::IntoParams;
 use utoipa_axum::routes;
 use zoweave_client::types::*;
 
@@ -16,6 +18,22 @@ use crate::command::OutboxCommand;
 
 /// How long a cancellation waits for the hub's confirmation.
 const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct SendSelector {
+    /// The `send_id` in the response to the send. It excludes other messages with the same id.
+    send_id: Option<SendId>,
+}
+
+/// The fields of [`Wait`] and [`SendSelector`].
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct OutcomeQuery {
+    wait_ms: Option<u64>,
+    send_id: Option<SendId>,
+}
 
 pub(super) fn build_routes() -> Routes {
     Routes::new()
@@ -77,28 +95,30 @@ async fn run_send(
 
 /// Says where a sent message is and why it waits.
 #[utoipa::path(get, path = "/v1/agents/{name}/messages/{id}",
-    params(("name" = Name, Path), ("id" = MessageId, Path)),
+    params(("name" = Name, Path), ("id" = MessageId, Path), SendSelector),
     responses((status = OK, body = MessageInfo)))]
 async fn get_message(
     caller: Caller,
     Path((agent, id)): Path<(Name, MessageId)>,
+    Query(SendSelector { send_id }): Query<SendSelector>,
 ) -> JsonResult<MessageInfo> {
     caller.require_agent(&agent)?;
-    caller.forward_command(OutboxCommand::Get(MessageKey { agent, id })).await
+    caller.forward_command(OutboxCommand::Get(MessageKey { agent, id, send_id })).await
 }
 
 /// Cancels a pending message, and returns its outcome. A final outcome does not change.
 #[utoipa::path(delete, path = "/v1/agents/{name}/messages/{id}",
-    params(("name" = Name, Path), ("id" = MessageId, Path)),
+    params(("name" = Name, Path), ("id" = MessageId, Path), SendSelector),
     responses((status = OK, body = Outcome)))]
 async fn cancel_message(
     caller: Caller,
     Path((agent, id)): Path<(Name, MessageId)>,
+    Query(SendSelector { send_id }): Query<SendSelector>,
 ) -> JsonResult<Outcome> {
     caller.require_agent(&agent)?;
-    let key = MessageKey { agent, id };
-    let _: Vec<Outcome> = caller.run_command(OutboxCommand::Cancel(key.clone())).await?;
-    let outcome = run_wait(&caller, key, CANCELLATION_TIMEOUT).await?;
+    let command = OutboxCommand::Cancel(MessageKey { agent, id, send_id });
+    let outcome: Outcome = take_only_item(caller.run_command(command).await?)?;
+    let outcome = run_wait(&caller, outcome.key(), CANCELLATION_TIMEOUT).await?;
     if !outcome.is_final() {
         let message = format!("the hub has not yet confirmed the cancellation of message {id}");
         return Err(ApiError::new(ErrorCode::Unavailable, message).into());
@@ -128,15 +148,16 @@ async fn list_streams(
 
 /// Waits for a message's outcome. An unknown message is `failed: sender_restored`.
 #[utoipa::path(get, path = "/v1/agents/{name}/messages/{id}/outcome",
-    params(("name" = Name, Path), ("id" = MessageId, Path), Wait),
+    params(("name" = Name, Path), ("id" = MessageId, Path), Wait, SendSelector),
     responses((status = OK, body = Outcome)))]
 async fn wait_for_outcome(
     caller: Caller,
     Path((agent, id)): Path<(Name, MessageId)>,
-    Query(wait): Query<Wait>,
+    Query(OutcomeQuery { wait_ms, send_id }): Query<OutcomeQuery>,
 ) -> JsonResult<Outcome> {
     caller.require_agent(&agent)?;
-    Ok(Json(run_wait(&caller, MessageKey { agent, id }, wait.get_duration(Duration::ZERO)?).await?))
+    let wait = Wait::new(wait_ms).get_duration(Duration::ZERO)?;
+    Ok(Json(run_wait(&caller, MessageKey { agent, id, send_id }, wait).await?))
 }
 
 async fn run_wait(caller: &Caller, key: MessageKey, wait: Duration) -> Result<Outcome, ApiError> {

@@ -31,7 +31,8 @@ impl Outbox {
         message_key: MessageKey,
     ) -> Result<Outcome, ApiError> {
         let key @ (agent, id) = (services.find_agent(&message_key.agent)?, message_key.id);
-        if let Some(MessageRecord::Pending(message)) = self.resolve_message(services, key) {
+        let record = self.resolve_send(services, key, message_key.send_id);
+        if let Some(MessageRecord::Pending(message)) = record {
             if let Some((_, task)) = message.compute_task_key(key) {
                 let message =
                     format!("message {id} belongs to task {task}; cancel the task instead");

@@ -6,14 +6,15 @@
 
 use std::time::Duration;
 
-use zoweave_client::types::EventData;
-use zoweave_protocol::{Failure, FailureReason, Timestamp};
+use zoweave_client::types::{EventData, MessageKey, Outcome};
+use zoweave_protocol::send_identity::SendIdentity;
+use zoweave_protocol::{Failure, FailureReason, MessageId, Name, SendId, Timestamp};
 use zoweave_runtime::Store;
 use zoweave_runtime::scheduling::Job;
 
 use super::Outbox;
 use super::accounts::build_outcome_account;
-use super::logged_facts::delete_logged_fact;
+use super::logged_facts::{delete_logged_fact, get_restore_time};
 use super::tables::{
     EXPIRY_CUTOFFS, ExpiryCutoff, FINISHED, FinishedMessage, OutboxKey, PENDING, PendingMessage,
 };
@@ -32,6 +33,23 @@ pub(super) const EXPIRED: Failure =
 pub(super) enum MessageRecord {
     Pending(Box<PendingMessage>),
     Finished(FinishedMessage),
+}
+
+impl MessageRecord {
+    fn get_send(&self) -> Option<SendIdentity> {
+        match self {
+            Self::Pending(message) => message.send,
+            Self::Finished(message) => message.send,
+        }
+    }
+
+    pub(super) fn to_outcome(&self, agent: Name, id: MessageId) -> Outcome {
+        let key = MessageKey { agent, id, send_id: self.get_send().map(|send| send.id) };
+        match self {
+            Self::Pending(_) => Outcome::pending(key),
+            Self::Finished(message) => Outcome::from_result(key, message.result),
+        }
+    }
 }
 
 impl PendingMessage {
@@ -62,6 +80,27 @@ impl Outbox {
         Some(match self.is_cut_off(&message) {
             true => MessageRecord::Finished(message.to_finished(key, Err(EXPIRED), now)),
             false => MessageRecord::Pending(message.into()),
+        })
+    }
+
+    /// As [`Self::resolve_message`], but returns no record of another send than the application means.
+    ///
+    /// Without a `send_id` it means the latest send. A restore may have erased that one, if the
+    /// record's idempotency key was free by then.
+    pub(super) fn resolve_send(
+        &mut self,
+        services: &mut Services,
+        key: OutboxKey,
+        send_id: Option<SendId>,
+    ) -> Option<MessageRecord> {
+        self.resolve_message(services, key).filter(|record| match (send_id, record) {
+            (Some(send_id), _) => record.get_send().is_some_and(|send| send.id == send_id),
+            (None, MessageRecord::Pending(_)) => true,
+            (None, MessageRecord::Finished(message)) => {
+                let has_key = message.send.is_none_or(|send| send.digest.is_some());
+                !has_key
+                    || get_restore_time(services).is_none_or(|time| !message.is_key_released(time))
+            }
         })
     }
 

@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 
 use zoweave_client::types::{
-    ApiError, ErrorCode, ListQuery, MessageInfo, MessageKey, Outcome, Page, StreamInfo, WaitCause,
-    WaitInfo,
+    ApiError, ErrorCode, ListQuery, MessageInfo, MessageKey, Page, StreamInfo, WaitCause, WaitInfo,
 };
 use zoweave_protocol::content::Rejection;
 use zoweave_protocol::wire::relay::{CUT_THROUGH_TIMEOUT, Location, Refusal};
@@ -88,7 +87,7 @@ impl Outbox {
         let range = services.parse_list_range(query, MessageId::MIN..=MessageId::MAX)?;
         let rows = services.store().scan(&PENDING, range, query.limit);
         let messages = rows.into_iter().filter_map(|((agent, id), _)| {
-            let key = MessageKey { agent: services.get_agent_name(agent)?, id };
+            let key = MessageKey { agent: services.get_agent_name(agent)?, id, send_id: None };
             self.describe_message(services, transmitter, key).ok()
         });
         Ok(query
@@ -99,17 +98,23 @@ impl Outbox {
         &mut self,
         services: &mut Services,
         transmitter: &Transmitter,
-        MessageKey { agent: name, id }: MessageKey,
+        MessageKey { agent: name, id, send_id }: MessageKey,
     ) -> Result<MessageInfo, ApiError> {
         let key @ (agent, _) = (services.find_agent(&name)?, id);
-        match self.resolve_message(services, key) {
-            Some(MessageRecord::Pending(message)) => {
+        let Some(record) = self.resolve_send(services, key, send_id) else {
+            let suffix = send_id.map(|id| format!(" with send_id {id}")).unwrap_or_default();
+            let message = format!("agent {name} has no record of message {id}{suffix}");
+            return Err(ApiError::new(ErrorCode::NotFound, message));
+        };
+        let outcome = record.to_outcome(name, id);
+        match record {
+            MessageRecord::Pending(message) => {
                 self.refresh_diagnosis(services.now().monotonic, &message.build_stream_key(agent));
                 let age = message.created_at.map(|time| services.now().wall.duration_since(time));
                 let (wait, waiting_for) =
                     self.describe_wait(services, transmitter, key, &message).unzip();
                 Ok(MessageInfo {
-                    outcome: Outcome::pending(name, id),
+                    outcome,
                     recipient: message.recipient,
                     expires_at: message.expires_at,
                     task: message.compute_task_key(key).map(|(_, task)| task),
@@ -118,8 +123,8 @@ impl Outbox {
                     age_ms: age.map(|age| age.as_millis() as u64),
                 })
             }
-            Some(MessageRecord::Finished(message)) => Ok(MessageInfo {
-                outcome: Outcome::from_result(name, id, message.result),
+            MessageRecord::Finished(message) => Ok(MessageInfo {
+                outcome,
                 recipient: message.recipient,
                 expires_at: message.expires_at,
                 task: message.task,
@@ -127,10 +132,6 @@ impl Outbox {
                 wait: None,
                 age_ms: None,
             }),
-            None => {
-                let message = format!("agent {name} has no record of message {id}");
-                Err(ApiError::new(ErrorCode::NotFound, message))
-            }
         }
     }
 
@@ -141,7 +142,8 @@ impl Outbox {
         key: StreamKey,
     ) -> Option<StreamInfo> {
         let &Stream { head, usage, hub, .. } = self.streams.get(&key)?;
-        let head = MessageKey { agent: services.get_agent_name(key.agent)?, id: head? };
+        let head =
+            MessageKey { agent: services.get_agent_name(key.agent)?, id: head?, send_id: None };
         Some(StreamInfo {
             recipient_hub: get_hub_name(services, hub),
             queue: key.queue,

@@ -14,7 +14,7 @@ use zoweave_runtime::{Store, Table};
 
 use super::Outbox;
 use super::marker_quota::{MarkerKind, round_up_expiry, try_charge_marker};
-use super::tables::{OutboxKey, PendingMessage};
+use super::tables::{OutboxKey, PendingMessage, RESTORED_AT};
 use crate::identity::Agent;
 use crate::messaging::services::Services;
 use crate::table_ids;
@@ -66,8 +66,12 @@ pub(super) struct FactReports {
 
 impl Outbox {
     /// Must run in a process's first flush. A start can lower the next position, so the bound follows.
-    pub(super) fn record_restored_messages(&self, store: &mut Store) {
+    pub(super) fn record_restored_messages(&self, services: &mut Services) {
+        let (now, store) = (services.now().wall, services.store_mut());
         let is_restored = RESTORE_MARK.is_set(store);
+        if is_restored {
+            store.put(&RESTORED_AT, &(), &now);
+        }
         if is_restored || store.get(&RESTORED_BELOW, &()) > Some(self.first_own_position) {
             store.put(&RESTORED_BELOW, &(), &self.first_own_position);
             RESTORE_MARK.clear(store);
@@ -239,6 +243,16 @@ impl FactReports {
             keys.push(key);
         }
     }
+}
+
+/// Returns the wall time at which the node last learned of a restore.
+pub(super) fn get_restore_time(services: &Services) -> Option<Timestamp> {
+    let (now, store) = (services.now().wall, services.store());
+    // The commands of the first step precede its flush, which clears the mark.
+    if RESTORE_MARK.is_set(store) {
+        return Some(now);
+    }
+    store.get(&RESTORED_AT, &()).map(|time| time.min(now))
 }
 
 /// Whether a state that a restore erased may have lowered the expiry of `message`.

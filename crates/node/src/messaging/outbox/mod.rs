@@ -26,7 +26,7 @@ mod withdrawals;
 
 use std::collections::VecDeque;
 
-use zoweave_client::types::{EventData, MessageKey, Outcome};
+use zoweave_client::types::{EventData, MessageKey};
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::wire::lane::PerLane;
 use zoweave_protocol::{AgentId, Failure, FailureReason, HubId, Instant, MessageId};
@@ -36,8 +36,8 @@ use zoweave_runtime::{RequestId, Store, Timers};
 use self::accounts::{PendingAccounts, build_outcome_account};
 use self::clock_correction::ClockCorrection;
 use self::congestion::CongestionControl;
-use self::expiration::EXPIRED;
 pub(super) use self::expiration::is_id_reused_after;
+use self::expiration::{EXPIRED, MessageRecord};
 use self::failures::{FailureScan, UnconfirmedFailure};
 use self::logged_facts::FactReports;
 pub(super) use self::logged_facts::{FactKey, may_have_opened_task, read_logged_facts};
@@ -187,7 +187,7 @@ impl Outbox {
 
     pub fn flush(&mut self, services: &mut Services, transmitter: &mut Transmitter) {
         if !std::mem::replace(&mut self.has_flushed, true) {
-            self.record_restored_messages(services.store_mut());
+            self.record_restored_messages(services);
         }
         self.refusing_streams.clear();
         self.handle_clock_step(services);
@@ -263,7 +263,7 @@ impl Outbox {
         services.store_mut().put(&FINISHED, &key, &finished);
 
         if let Some(name) = services.get_agent_name(agent) {
-            let outcome = Outcome::from_result(name, id, result);
+            let outcome = MessageRecord::Finished(finished).to_outcome(name, id);
             self.notify_waiters(services.context, key, &outcome);
             services.context.publish(EventData::Outcome(outcome));
         }

@@ -39,18 +39,16 @@ impl Outbox {
     ) {
         let mut outcomes = Vec::with_capacity(query.messages.len());
         let mut awaited = HashMap::<_, (_, Vec<_>)>::default();
-        for (index, MessageKey { agent: name, id }) in query.messages.into_iter().enumerate() {
-            let key = services.identity.find_agent(&name).map(|agent| (agent, id));
-            let record = key.and_then(|key| self.resolve_message(services, key));
-            outcomes.push(match key.zip(record) {
-                Some((key, MessageRecord::Pending(message))) => {
-                    awaited.entry(key).or_insert((message.deadline(), Vec::new())).1.push(index);
-                    Outcome::pending(name, id)
-                }
-                Some((_, MessageRecord::Finished(message))) => {
-                    Outcome::from_result(name, id, message.result)
-                }
-                None => Outcome::sender_restored(name, id),
+        for (index, message_key) in query.messages.into_iter().enumerate() {
+            let MessageKey { agent: ref name, id, send_id } = message_key;
+            let key = services.identity.find_agent(name).map(|agent| (agent, id));
+            let record = key.and_then(|key| self.resolve_send(services, key, send_id));
+            if let (Some(key), Some(MessageRecord::Pending(message))) = (key, &record) {
+                awaited.entry(key).or_insert((message.deadline(), Vec::new())).1.push(index);
+            }
+            outcomes.push(match record {
+                Some(record) => record.to_outcome(message_key.agent, id),
+                None => Outcome::sender_restored(message_key),
             });
         }
         let max_awaited_count = match query.until {
@@ -90,8 +88,8 @@ impl Outbox {
             let overdue =
                 waiter.awaited.extract_if(.., |_, (deadline, _)| deadline.has_passed_at(now));
             for index in overdue.flat_map(|(_, (_, indexes))| indexes) {
-                let MessageKey { agent, id } = waiter.outcomes[index].key();
-                waiter.outcomes[index] = Outcome::from_result(agent, id, Err(EXPIRED));
+                let key = waiter.outcomes[index].key();
+                waiter.outcomes[index] = Outcome::from_result(key, Err(EXPIRED));
             }
             if waiter.awaited.len() < awaited_count {
                 self.record_cutoff(services);

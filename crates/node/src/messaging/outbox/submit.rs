@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use zoweave_client::types::{ApiError, BatchResults, ErrorCode, ForAgent, Outcome, SendRequest};
+use zoweave_client::types::{
+    ApiError, BatchResults, ErrorCode, ForAgent, MessageKey, Outcome, SendRequest,
+};
 use zoweave_protocol::content::{MessageBody, TaskPart};
 use zoweave_protocol::send_identity::{ContentDigest, SendIdentity};
 use zoweave_protocol::wire::Lane;
@@ -197,12 +199,7 @@ impl Outbox {
             );
             return Err(ApiError::new(ErrorCode::IdempotencyConflict, message));
         }
-        Ok(Some(match record {
-            MessageRecord::Pending(_) => Outcome::pending(agent_name.clone(), id),
-            MessageRecord::Finished(message) => {
-                Outcome::from_result(agent_name.clone(), id, message.result)
-            }
-        }))
+        Ok(Some(record.to_outcome(agent_name.clone(), id)))
     }
 
     /// Stores the call's failure under an id of its own, because the outcome of `earlier` is final.
@@ -220,13 +217,15 @@ impl Outbox {
             Err(Failure { reason: FailureReason::OutcomeUnknown, may_have_been_processed: true });
         let retained_until =
             earlier.retained_until.max(services.expiry_time().run_time + MIN_OUTCOME_RETENTION);
+        let finished_at = services.expiry_time().wall;
+        let finished = FinishedMessage { result, finished_at, retained_until, ..*earlier };
         let store = services.store_mut();
         if !store.contains(&FINISHED, &key) {
             store.charge_account(&build_outcome_account(), 0);
             self.run_time_expiry.insert(store, retained_until, key);
         }
-        store.put(&FINISHED, &key, &FinishedMessage { result, retained_until, ..*earlier });
-        Outcome::from_result(submission.agent_name.clone(), id, result)
+        store.put(&FINISHED, &key, &finished);
+        MessageRecord::Finished(finished).to_outcome(submission.agent_name.clone(), id)
     }
 
     /// Stores a message for which [`Outbox::find_earlier_outcome`] found nothing.
@@ -302,7 +301,11 @@ impl Outbox {
         self.expiry.insert_urgent(store, message.deadline().wall, (agent, id));
         self.streams.get_or_create(&stream_key).append(store, (agent, id), message);
         self.streams.schedule(&stream_key);
-        Ok(Outcome::pending(submission.agent_name, id))
+        Ok(Outcome::pending(MessageKey {
+            agent: submission.agent_name,
+            id,
+            send_id: Some(send.id),
+        }))
     }
 
     /// A refusal extends to the stream's later messages in the step, so a retry keeps their order.

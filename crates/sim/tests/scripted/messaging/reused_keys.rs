@@ -1,10 +1,12 @@
 //! An outcome belongs to one send, although an expired idempotency key gives the next one the same id.
 
+use zoweave_client::types::{MessageKey, OutcomesRequest, WaitCondition};
+use zoweave_sim::Backup;
+
 use super::*;
 
-#[test]
-#[should_panic(expected = "bug 26.3: ")]
-fn reused_key_does_not_get_the_earlier_outcome_after_a_restore() {
+/// Returns a backup in which a key's first message is delivered, and its pending second message.
+fn send_twice_with_one_key() -> (Simulation, Agent, Backup, MessageIndex) {
     let (mut simulation, alice, bob) = start_pair();
     let build_request = |payload: &str| {
         MessageRequest::Send(SendRequest {
@@ -21,9 +23,60 @@ fn reused_key_does_not_get_the_earlier_outcome_after_a_restore() {
     let second = simulation.send_request(&alice, build_request("second"));
     simulation.run_for(SETTLE_TIME);
     assert!(simulation.get_result(second).is_none());
+    (simulation, alice, backup, second)
+}
 
+fn query_without_send_id(
+    simulation: &mut Simulation,
+    sender: &Agent,
+    message: MessageIndex,
+) -> Option<FailureReason> {
+    let id = simulation.get_message_id(message);
+    let messages = vec![MessageKey { agent: sender.name.clone(), id, send_id: None }];
+    let request = OutcomesRequest { messages, wait_ms: 0, until: WaitCondition::AllFinal };
+    let outcomes: Vec<Outcome> =
+        simulation.call_node(sender.node, OutboxCommand::WaitForOutcomes(request));
+    outcomes[0].failure.map(|failure| failure.reason)
+}
+
+#[test]
+fn reused_key_does_not_get_the_earlier_outcome_after_a_restore() {
+    let (mut simulation, _, backup, second) = send_twice_with_one_key();
     simulation.restore_host(ALICE_NODE, &backup);
     let outcome = simulation.wait_for_outcome(second);
     assert_eq!(list_handled_payloads(&simulation, 1), ["first"]);
-    assert!(outcome.failure.is_some(), "bug 26.3: an unprocessed message is delivered");
+    assert_eq!(outcome.failure.unwrap().reason, FailureReason::SenderRestored);
+    simulation.check_promises().unwrap();
+}
+
+#[test]
+fn query_without_a_send_id_gets_no_earlier_outcome_after_a_marked_restore() {
+    let (mut simulation, alice, backup, second) = send_twice_with_one_key();
+    simulation.isolate_host(ALICE_NODE);
+    simulation.restore_host(ALICE_NODE, &backup.with_restore_mark());
+    for _ in 0..2 {
+        let reason = query_without_send_id(&mut simulation, &alice, second);
+        assert_eq!(reason, Some(FailureReason::SenderRestored));
+        simulation.run_for(SETTLE_TIME);
+        simulation.restart_host(ALICE_NODE, zoweave_sim::StopKind::Kill);
+    }
+}
+
+#[test]
+fn query_without_a_send_id_gets_no_earlier_outcome_after_a_recovery() {
+    let (mut simulation, alice, backup, second) = send_twice_with_one_key();
+    simulation.restore_host(ALICE_NODE, &backup);
+    simulation.run_for(SETTLE_TIME);
+    let reason = query_without_send_id(&mut simulation, &alice, second);
+    assert_eq!(reason, Some(FailureReason::SenderRestored));
+}
+
+#[test]
+#[should_panic(expected = "bug 26.3: ")]
+fn query_without_a_send_id_gets_no_earlier_outcome_after_an_undetected_rollback() {
+    let (mut simulation, alice, backup, second) = send_twice_with_one_key();
+    simulation.isolate_host(ALICE_NODE);
+    simulation.restore_host(ALICE_NODE, &backup);
+    let reason = query_without_send_id(&mut simulation, &alice, second);
+    assert!(reason.is_some(), "bug 26.3: an unprocessed message is delivered");
 }
