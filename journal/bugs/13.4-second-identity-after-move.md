@@ -20,11 +20,12 @@ Only the hubs that the journal names were asked for agents. The log that showed 
 
 The node stores the hub that such a log names, and asks that hub's cosigners, which needs no invitation.
 
-The access list also names each hub that the node has joined, and creations wait for that list. No login is needed then.
+The access list also names each hub that the node has joined, and creations wait for that list from
+[a majority of the group](13.6-failover-block-lost.md). No login is needed then, and the old hub may be restored too.
 
 ## Tests
 
-`tests/regressions/test_restored_nodes.py`: `test_directory_from_before_a_move_creates_no_second_identity`. Expected to fail:
+`tests/regressions/test_restored_nodes.py`: `test_directory_from_before_a_move_creates_no_second_identity` and
 `test_move_that_the_old_hub_lost_creates_no_second_identity`.
 
 ## Cost
@@ -37,5 +38,5 @@ The first attempt noted the hubs at which an agent could get no link. An agent i
 
 ## Remaining
 
-After a directory's restore to before a move, creating a later agent's name yields a second identity if no reachable hub still has
-the later access list, and no login has shown the move.
+After a directory's restore to before a move, creating a later agent's name yields a second identity if most of the old group was restored to
+before the move too, and no login has shown it. The node and the hubs that it reads then equal those of a history without the move.

@@ -7,6 +7,7 @@ import time
 import pytest
 
 from harness.checks import assert_promise, wait_until
+from harness.process import start_processes
 from test_restored_nodes import restore_directory, snapshot_directory
 from test_revoked_access import run_token_command, start_pair
 from test_secret_files import REPLACE_SECRET, remove_secret
@@ -97,7 +98,6 @@ def test_block_wins_among_rules_without_revisions(cluster):
     assert peer.get_outcome(message, 20_000)["state"] == "failed"
 
 
-@pytest.mark.known_bug("22.1")
 def test_hub_that_missed_the_rotation_returns_no_rule_of_a_copy(cluster):
     node, _, _, bob = start_pair(cluster)
     snapshot = snapshot_directory(node)
@@ -119,3 +119,8 @@ def test_hub_that_missed_the_rotation_returns_no_rule_of_a_copy(cluster):
     time.sleep(3)
 
     assert_promise("undone 1 changes" not in node.read_log(), "the node applied the copy's rule")
+    start_processes(cluster.hubs[1:])
+    node.wait_for_state("alice", "attached", timeout=90)
+    node.send_message("alice", "alice", "local")
+    assert node.receive_texts(30_000) == ["local"]
+    assert_promise(node.call_api("/v1/access-rules")["items"] == [], "the copy's rule applies")

@@ -61,10 +61,7 @@ def test_unverified_token_reads_no_task_and_cancels_no_message(cluster):
     assert node.send_request(task_path, token=token)[0] == 401
 
 
-@pytest.mark.parametrize(
-    ("is_in_place", "delay"),
-    [(False, 0.15), (True, 0.15), pytest.param(True, 10, marks=pytest.mark.known_bug("13.6"))],
-)
+@pytest.mark.parametrize(("is_in_place", "delay"), [(False, 0.15), (True, 0.15), (True, 10)])
 def test_block_from_a_failover_survives_a_restore(cluster, is_in_place, delay):
     node, peer, alice, _ = start_pair(cluster, has_proxies=True)
     home, _ = cluster.get_view_hubs(cluster.hubs[0])
@@ -121,20 +118,20 @@ def test_directory_from_before_a_move_creates_no_second_identity(cluster, has_mo
 
 @pytest.mark.parametrize("is_in_place", [False, True])
 def test_directory_from_before_a_move_revives_no_token(cluster, is_in_place):
-    hubs = cluster.start_hubs(4)
+    hubs = cluster.start_hubs(4, has_proxies=True)
     node = cluster.start_node("node", hubs[0])
     node.create_agent("alice")
     token = run_token_command(node, "--create", "leaked")
     snapshot = snapshot_directory(node)
     move_agents(node, "--all", hubs[1])
-    node.stop()
+    node.wait_for_state("alice", "attached")
     # Only the new hub gets the revocation, as if the two groups were disjoint.
-    unused_hub = SimpleNamespace(link_port=cluster.allocate_port())
-    node.write_configuration([unused_hub, hubs[1], unused_hub, unused_hub])
-    node.start().wait_for_state("alice", "attached")
+    cluster.set_partition([node, hubs[1]])
     run_token_command(node, "--revoke", "leaked")
+    time.sleep(1)  # A hub does not confirm a write.
     restore_directory(node, snapshot, is_in_place)
-    node.write_configuration([hubs[0], unused_hub, *hubs[2:]])
+    hubs[1].stop()
+    cluster.unblock_paths()
     node.start().wait_for_state("alice", "conflict")
     node.stop()
     node.start()
@@ -146,12 +143,11 @@ def test_directory_from_before_a_move_revives_no_token(cluster, is_in_place):
     assert hubs[1].name in node.call_api("/v1/status")["wait_reason"]
 
     node.stop()
-    node.write_configuration(hubs)
+    hubs[1].start()
     node.start().wait_until_ready()
     assert node.send_request("/v1/inbox/dead-letters", token=token)[0] == 401
 
 
-@pytest.mark.known_bug("13.4")
 def test_move_that_the_old_hub_lost_creates_no_second_identity(cluster):
     node, *_ = start_pair(cluster)
     hubs, snapshot = cluster.hubs, snapshot_directory(node)

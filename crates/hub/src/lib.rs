@@ -3,6 +3,7 @@
 //! [`Hub`] is a state machine without I/O. The server and the simulator both drive it.
 
 mod access_lists;
+mod access_relay;
 pub mod broadcast;
 mod clocks;
 pub mod command;

@@ -4,6 +4,7 @@ use zoweave_protocol::wire::BroadcastFrame;
 use zoweave_protocol::{Frame, Instant};
 use zoweave_runtime::machine::{Input, Io, LinkId, Machine, RequestId};
 
+use crate::access_relay::AccessRelay;
 use crate::broadcast::Broadcast;
 use crate::context::SharedState;
 use crate::directory::Directory;
@@ -34,6 +35,7 @@ pub(crate) struct Components {
     pub relay: Relay,
     federation: FederationUpdates,
     directory: Directory,
+    access_relay: AccessRelay,
     node_restores: NodeRestoreAlerts,
     duplicates: DuplicateDetector,
     pub health: HealthMonitor,
@@ -110,6 +112,7 @@ impl Components {
             relay: Relay::start(context),
             federation: FederationUpdates::start(context),
             directory: Directory::default(),
+            access_relay: AccessRelay::default(),
             node_restores: NodeRestoreAlerts::default(),
             duplicates: DuplicateDetector::default(),
             health: HealthMonitor::start(context),
@@ -160,7 +163,8 @@ impl Components {
             Frame::Error(error) => context.handle_link_error(link, error),
             Frame::DuplicateHub(report) => self.duplicates.handle_report(context, link, report),
             Frame::Access(frame) => {
-                crate::access_lists::handle_frame(context, &mut self.lookup.limiter, link, frame)
+                let (limiter, relay) = (&mut self.lookup.limiter, &mut self.access_relay);
+                crate::access_lists::handle_frame(context, limiter, relay, link, frame)
             }
             Frame::Group(frame) => {
                 self.duplicates.record_group_frame(link);
@@ -253,6 +257,7 @@ impl Components {
             self.views.handle_event(context, &event);
             self.sessions.handle_event(context, &mut self.witness, &mut self.views, &event);
             self.relay.handle_event(context, &event);
+            self.access_relay.handle_event(context, &event);
             self.node_restores.handle_event(context, &self.witness, &event);
             self.duplicates.handle_event(&event);
             self.health.handle_event(context, &event);

@@ -134,6 +134,11 @@ impl Links {
         self.invitations.get(&link).map(|credential| credential.account)
     }
 
+    /// Returns the home hub of the group that the node on `link` has joined.
+    pub(crate) fn get_node_home(&self, link: LinkId) -> Option<HubId> {
+        self.invitations.get(&link).map(|credential| credential.home)
+    }
+
     /// Returns the invitation of the node on `link`, if `home` has issued it.
     pub(crate) fn get_invitation_from(&self, home: HubId, link: LinkId) -> Option<InvitationId> {
         let credential = self.invitations.get(&link)?;

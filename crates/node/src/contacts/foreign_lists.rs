@@ -42,14 +42,19 @@ impl ForeignLists {
         }
     }
 
-    /// Whether each member of the group of `home` has returned its list or has failed. A failure of
-    /// `home` counts only if all agents have left it. That holds for a hub outside the federation.
+    /// Whether each member of the group of `home` has returned its list or has failed. Unless all agents
+    /// have left `home`, it and a majority must have returned it. That holds for a hub outside the federation.
     pub fn has_read_group(&self, context: &Context, identity: &Identity, home: HubId) -> bool {
-        list_members(context, home).all(|member| {
-            let may_fail = || member != home || have_all_agents_left(context, identity, home);
-            let reader = self.readers.get(&member);
-            reader.is_some_and(|reader| reader.is_finished || (reader.has_failed && may_fail()))
-        })
+        let is_finished =
+            |hub: &HubId| self.readers.get(hub).is_some_and(|reader| reader.is_finished);
+        let has_failed =
+            |hub: &HubId| self.readers.get(hub).is_some_and(|reader| reader.has_failed);
+        let members = Vec::from_iter(list_members(context, home));
+        let finished_count = members.iter().copied().filter(is_finished).count();
+        members.iter().all(|member| is_finished(member) || has_failed(member))
+            && (members.is_empty()
+                || (is_finished(&home) && 2 * finished_count > members.len())
+                || have_all_agents_left(context, identity, home))
     }
 
     pub fn cancel_reads(&mut self, context: &mut Context) {

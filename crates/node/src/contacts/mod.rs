@@ -3,6 +3,7 @@
 mod access;
 mod access_keys;
 mod foreign_lists;
+mod group_reads;
 mod replication;
 mod unverified_sends;
 

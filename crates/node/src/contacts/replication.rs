@@ -11,7 +11,7 @@ use zoweave_client::types::{Access, AccessRule, Address, ApiError, ErrorCode, Su
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::wire::access::{AccessFrame, AccessKey};
 use zoweave_protocol::wire::{EarlyFrame, split_into_batches};
-use zoweave_protocol::{AlertKind, Digest, HubId, Instant};
+use zoweave_protocol::{AgentId, AlertKind, Digest, HubId, Instant, Name};
 use zoweave_runtime::machine::WorkerTask;
 use zoweave_runtime::store::RestoreMark;
 use zoweave_runtime::{LinkId, RequestId, Store, Table};
@@ -19,6 +19,7 @@ use zoweave_runtime::{LinkId, RequestId, Store, Table};
 use super::access::format_selector;
 use super::access_keys::{DerivedKeys, derive_keys};
 use super::foreign_lists::ForeignLists;
+use super::group_reads::GroupReads;
 use super::unverified_sends;
 use crate::access_journal::{AccessChange, AccessEntry};
 use crate::command::{
@@ -52,9 +53,10 @@ const RESTART_MEMBER_TIMEOUT: Duration = Duration::from_millis(1500);
 
 #[derive(Default, Clone, Copy, PartialEq, Eq)]
 enum Phase {
+    /// No primary has returned the list from a majority of its group.
     #[default]
     AwaitingPrimary,
-    /// The primary lacks the changes that were made while another member served.
+    /// A change that was made while no primary served is only on standby hubs.
     AwaitingMembers {
         deadline: Instant,
     },
@@ -74,8 +76,11 @@ pub(crate) struct AccessReplication {
     former_keys: Vec<AccessKey>,
     /// The stored [`AccessChange::KeyGeneration`] entries.
     announcements: Vec<AccessEntry>,
-    /// From pages of foreign lists, until a last page shows whether the list is revoked.
-    foreign_entries: Vec<AccessEntry>,
+    /// By subject and revision, the hubs' later rules, until it is known whether the list is revoked.
+    pending_rules: BTreeMap<(String, u64), AccessEntry>,
+    /// Whether `pending_rules` has blocks that do not apply yet.
+    has_new_pending_rules: bool,
+    group_reads: GroupReads,
     /// By link and list.
     hub_copies: BTreeMap<(LinkId, Digest), HubCopy>,
     foreign_lists: ForeignLists,
@@ -101,9 +106,11 @@ struct HubCopy {
     key: AccessKey,
     is_trusted: bool,
     is_merged: bool,
+    /// Whether the hub is a primary that has been sent all entries for its group.
+    is_replicated: bool,
     /// When the copy is read again, after the hub has refused a write.
     retry_at: Option<Instant>,
-    /// The hub's answer, until its last frame shows whether the list is revoked.
+    /// The hub's answer, until its last frame.
     entries: Vec<AccessEntry>,
 }
 
@@ -185,16 +192,20 @@ impl AccessReplication {
                 copy.retry_at.get_or_insert(context.io.now.monotonic + WRITE_RETRY_DELAY);
             }
         }
-        if let (AccessFrame::Page { entries, next }, Some(key)) = (&frame, &self.key)
-            && self.foreign_lists.record_page(context, link, key.derive_list_id(), *next)
-        {
-            let entries = entries.iter().filter_map(|sealed| key.open_entry::<AccessEntry>(sealed));
-            self.foreign_entries.extend(entries);
-            if next.is_none() {
-                let entries = std::mem::take(&mut self.foreign_entries);
-                self.merge_current_list(context, identity, entries);
+        if let Some(key) = &self.key
+            && let Some(entries) = match &frame {
+                AccessFrame::Page { entries, next } => (self.foreign_lists)
+                    .record_page(context, link, key.derive_list_id(), *next)
+                    .then_some(entries),
+                &AccessFrame::MemberPage { member, list, ref entries, next } => (list
+                    == key.derive_list_id()
+                    && self.group_reads.record_page(context, (link, member, list), next))
+                .then_some(entries),
+                _ => None,
             }
-            return;
+        {
+            let entries = entries.iter().filter_map(|sealed| key.open_entry(sealed)).collect();
+            return self.merge_current_list(context, identity, entries);
         }
         let AccessFrame::Entries { list, entries, is_last } = frame else { return };
         let Some(copy) = self.hub_copies.get_mut(&(link, list)) else { return };
@@ -207,7 +218,7 @@ impl AccessReplication {
         let (mut entries, mut revisions) = (std::mem::take(&mut copy.entries), HashMap::default());
         record_revisions(&mut revisions, &entries);
         let later_entries = list_later_entries(context, &revisions);
-        send_entries(context, &copy.key, link, &later_entries);
+        send_entries(context, copy, link, &later_entries);
         if copy.is_trusted {
             self.merge_current_list(context, identity, entries);
         } else if is_restored(&context.io.store) {
@@ -217,35 +228,74 @@ impl AccessReplication {
         }
     }
 
-    /// A thief may have written a revoked list. Of its rules only the blocks apply, until the key changes.
+    /// Applies all entries but the rules, which wait for [`Self::apply_pending_rules`].
     fn merge_current_list(
         &mut self,
         context: &mut Context,
         identity: &Identity,
         mut entries: Vec<AccessEntry>,
     ) {
-        let Some(key) = &self.key else { return };
-        let revocation = AccessChange::RevokedList(key.derive_list_id());
-        let is_revoked = context.io.store.contains(&ENTRIES, &format_subject(&revocation))
-            || entries.iter().any(|entry| entry.change == revocation);
-        for entry in &mut entries {
-            let AccessChange::Rule { agent, sender, access: Some(Access::Block) } = &entry.change
-            else {
-                continue;
-            };
-            let stored = context.io.store.get(&ENTRIES, &format_subject(&entry.change));
+        let is_rule = |entry: &mut AccessEntry| matches!(entry.change, AccessChange::Rule { .. });
+        for mut entry in entries.extract_if(.., is_rule) {
+            let subject = format_subject(&entry.change);
+            let stored = context.io.store.get(&ENTRIES, &subject);
             // All rules of store format 1 have revision 0. Of two such rules, the block wins.
-            if entry.revision == 0 && stored.as_ref().is_some_and(|stored| stored != entry) {
+            if entry.revision == 0
+                && get_blocked_selector(&entry).is_some()
+                && stored.as_ref().is_some_and(|stored| *stored != entry)
+            {
                 entry.revision = 1;
             }
-            if is_revoked && stored.is_none_or(|stored| stored.revision < entry.revision) {
-                context.access_rules.add_provisional_block((agent.clone(), *sender));
-                let agent = agent.as_ref().and_then(|name| identity.find_agent(name));
-                context.emit(Event::AccessRuleChanged { agent, sender: *sender });
+            if stored.is_none_or(|stored| stored.revision < entry.revision) {
+                let pending = self.pending_rules.entry((subject, entry.revision));
+                let pending = pending.or_insert_with(|| entry.clone());
+                if get_blocked_selector(&entry).is_some() {
+                    *pending = entry;
+                }
+                self.has_new_pending_rules = true;
             }
         }
-        entries.retain(|entry| !(is_revoked && matches!(entry.change, AccessChange::Rule { .. })));
         self.merge_hub_entries(context, identity, entries);
+    }
+
+    /// A thief may have written a revoked list, and a single hub may have missed the revocation. Until
+    /// that is ruled out, only the list's blocks apply, and only in memory.
+    fn apply_pending_rules(&mut self, context: &mut Context, identity: &Identity) {
+        if self.pending_rules.is_empty() {
+            return;
+        }
+        if self.group_reads.is_complete()
+            && context.access_rules.awaited_hub.is_none()
+            && !self.is_list_revoked(&context.io.store)
+        {
+            let rules = self.take_pending_rules();
+            return self.merge_hub_entries(context, identity, rules);
+        }
+        let is_idle = self.phase == Phase::AwaitingPrimary && !self.group_reads.is_complete();
+        if is_idle || !std::mem::take(&mut self.has_new_pending_rules) {
+            return;
+        }
+        for ((subject, revision), entry) in &self.pending_rules {
+            let stored = context.io.store.get(&ENTRIES, subject);
+            if let Some((agent, sender)) = get_blocked_selector(entry)
+                && stored.is_none_or(|stored| stored.revision < *revision)
+            {
+                context.access_rules.add_provisional_block((agent.cloned(), sender));
+                let agent = agent.and_then(|name| identity.find_agent(name));
+                context.emit(Event::AccessRuleChanged { agent, sender });
+            }
+        }
+    }
+
+    /// Returns each subject's latest rule first, so that no earlier one applies.
+    fn take_pending_rules(&mut self) -> Vec<AccessEntry> {
+        std::mem::take(&mut self.pending_rules).into_values().rev().collect()
+    }
+
+    fn is_list_revoked(&self, store: &Store) -> bool {
+        let revocation =
+            self.key.as_ref().map(|key| AccessChange::RevokedList(key.derive_list_id()));
+        revocation.is_some_and(|change| store.contains(&ENTRIES, &format_subject(&change)))
     }
 
     pub fn handle_link_closed(&mut self, context: &Context, link: LinkId) {
@@ -312,6 +362,8 @@ impl AccessReplication {
         self.read_hub_copies(context, links);
         self.record_joined_hubs(context, identity);
         self.read_foreign_lists(context, links, identity);
+        self.read_groups(context, links);
+        self.apply_pending_rules(context, identity);
         self.finish_exchange(context, identity);
         self.advance_phase(context, links, identity);
         links.needs_all_members =
@@ -391,6 +443,16 @@ impl AccessReplication {
             .find(|&hub| !self.foreign_lists.has_read_group(context, identity, hub));
     }
 
+    fn read_groups(&mut self, context: &mut Context, links: &Links) {
+        if !self.group_reads.is_complete()
+            && let Some(list) = self.key.as_ref().map(AccessKey::derive_list_id)
+        {
+            let is_merged =
+                |link| self.hub_copies.get(&(link, list)).is_some_and(|copy| copy.is_merged);
+            self.group_reads.flush(context, links, list, is_merged);
+        }
+    }
+
     fn finish_exchange(&mut self, context: &mut Context, identity: &Identity) -> Option<()> {
         let result = self.running_exchange.as_mut()?.0.take_result()?;
         let (_, Exchange { entries, replies }) = self.running_exchange.take()?;
@@ -418,6 +480,7 @@ impl AccessReplication {
                     .any(|(key, copy)| key.0 == link && copy.is_trusted && copy.is_merged)
         };
         if self.phase == Phase::AwaitingPrimary
+            && (self.key.is_none() || self.group_reads.is_complete())
             && links.list_member_links().any(|(link, is_primary)| is_primary && is_merged(link))
         {
             let timeout = if is_restored(&context.io.store) {
@@ -515,6 +578,11 @@ impl AccessReplication {
         if self.key.as_ref().map(AccessKey::derive_list_id) == Some(list) {
             return;
         }
+        // No later read returns these rules, and nothing has shown that a thief wrote them.
+        let rules = self.take_pending_rules();
+        if !self.is_list_revoked(&context.io.store) {
+            self.merge_hub_entries(context, identity, rules);
+        }
         context.io.store.put(&KEY, &(), &current_key);
         let previous_key = self.key.replace(current_key);
         // Without agents, the previous key may derive from another node's secret.
@@ -528,7 +596,7 @@ impl AccessReplication {
         context.io.store.put(&FORMER_KEYS, &(), &former_keys);
         self.former_keys = former_keys;
         self.hub_copies.clear();
-        self.foreign_entries.clear();
+        self.group_reads = GroupReads::default();
         self.foreign_lists.cancel_reads(context);
         context.access_rules.discard_provisional_blocks(&context.io.store);
         let revocations = (lists.into_iter().skip(1))
@@ -553,11 +621,20 @@ impl AccessReplication {
                     key,
                     is_trusted: index == 0,
                     is_merged: false,
+                    is_replicated: false,
                     retry_at: None,
                     entries: Vec::new(),
                 };
                 self.hub_copies.insert((link, list), copy);
                 context.io.send_early(link, EarlyFrame::new(AccessFrame::Read { list }));
+            }
+        }
+        // Any member may lack an entry, whatever the primary has.
+        for (&(link, _), copy) in &mut self.hub_copies {
+            if !copy.is_replicated && links.get_hub(link).is_some() {
+                copy.is_replicated = true;
+                let entries = list_later_entries(context, &HashMap::default());
+                send_entries(context, copy, link, &entries);
             }
         }
     }
@@ -587,7 +664,7 @@ impl AccessReplication {
             self.is_dirty = true;
         }
         for ((link, _), copy) in &self.hub_copies {
-            send_entries(context, &copy.key, *link, &entries);
+            send_entries(context, copy, *link, &entries);
         }
         entries
     }
@@ -618,6 +695,15 @@ fn sends_or_consumes(command: &Command) -> bool {
             | Command::Inbox(InboxCommand::Poll(_))
             | Command::Tasks(_)
     )
+}
+
+fn get_blocked_selector(entry: &AccessEntry) -> Option<(Option<&Name>, Option<AgentId>)> {
+    match &entry.change {
+        AccessChange::Rule { agent, sender, access: Some(Access::Block) } => {
+            Some((agent.as_ref(), *sender))
+        }
+        _ => None,
+    }
 }
 
 fn get_joined_hub(entry: &AccessEntry) -> Option<HubId> {
@@ -705,12 +791,18 @@ fn list_later_entries(context: &Context, revisions: &HashMap<String, u64>) -> Ve
         .collect()
 }
 
-fn send_entries(context: &mut Context, key: &AccessKey, link: LinkId, entries: &[AccessEntry]) {
+fn send_entries(context: &mut Context, copy: &HubCopy, link: LinkId, entries: &[AccessEntry]) {
+    let key = &copy.key;
     let sealed = entries
         .iter()
         .map(|entry| key.seal_entry(&format_subject(&entry.change), entry.revision, entry));
     for entries in split_into_batches(sealed) {
-        context.io.send(link, AccessFrame::Write { list: key.derive_list_id(), entries });
+        let list = key.derive_list_id();
+        let frame = match copy.is_replicated {
+            true => AccessFrame::WriteGroup { list, entries },
+            false => AccessFrame::Write { list, entries },
+        };
+        context.io.send(link, frame);
     }
 }
 

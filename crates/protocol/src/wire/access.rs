@@ -50,6 +50,41 @@ pub enum AccessFrame {
         entries: Vec<SealedEntry>,
         next: Option<AccessCursor>,
     },
+    /// As `Write`, from a node to its primary, which forwards it to the group's other members.
+    WriteGroup {
+        list: Digest,
+        entries: Vec<SealedEntry>,
+    },
+    /// Hub to hub, unanswered. The sender charges the writing node to `invitation`.
+    ForwardedWrite {
+        invitation: InvitationId,
+        list: Digest,
+        entries: Vec<SealedEntry>,
+    },
+    /// Node to its primary. Answered by one `MemberPage` once `member` has answered.
+    ReadMemberPage {
+        member: HubId,
+        list: Digest,
+        after: Option<AccessCursor>,
+    },
+    MemberPage {
+        member: HubId,
+        list: Digest,
+        entries: Vec<SealedEntry>,
+        next: Option<AccessCursor>,
+    },
+    /// Hub to hub. Answered by one `ForwardedPage` with the same `reader` and `list`.
+    ForwardedRead {
+        reader: u64,
+        list: Digest,
+        after: Option<AccessCursor>,
+    },
+    ForwardedPage {
+        reader: u64,
+        list: Digest,
+        entries: Vec<SealedEntry>,
+        next: Option<AccessCursor>,
+    },
 }
 
 /// The invitation that wrote an entry, and the entry's slot.

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use zoweave_client::types::{Access, AccessRule, Page, RotateRequest};
+use zoweave_client::types::{Access, AccessRule, Address, Page, RotateRequest};
 use zoweave_node::access_journal::MemoryJournal;
 use zoweave_node::command::ContactsCommand;
-use zoweave_protocol::AlertKind;
+use zoweave_protocol::wire::AccessFrame;
+use zoweave_protocol::{AgentId, AlertKind, Digest, Frame};
 use zoweave_runtime::store::{MemoryDisk, Table};
-use zoweave_sim::{Agent, Backup, Host, Options, Simulation, StopKind};
+use zoweave_sim::{Agent, Backup, FrameAction, Host, Options, Simulation, StopKind};
 
 const NODE: Host = Host::Node(1);
 const HUB: Host = Host::Hub(1);
@@ -78,6 +79,40 @@ fn backup_hub_returns_the_rules_while_the_home_hub_is_away() {
         simulation.run_for(Duration::from_secs(10));
         erase_journal(simulation);
     });
+}
+
+#[test]
+fn rule_from_a_failover_returns_from_a_member_that_the_node_never_joined() {
+    let mut simulation = Simulation::start(Options::default());
+    let [alice, bob] =
+        [(0, "alice"), (1, "bob")].map(|(node, name)| simulation.create_agent(node, name));
+    let backup = simulation.take_backup(NODE);
+    simulation.stop_host(HUB, StopKind::Kill);
+    simulation.run_for(Duration::from_secs(10));
+    simulation.filter_frames(FrameAction::Drop, |sender, _, frame| {
+        sender == NODE && matches!(frame, Frame::Access(AccessFrame::Write { .. }))
+    });
+    // More than a page, so that the block can be on any.
+    let senders = (0..600_u16).map(|index| AgentId(Digest::hash_bytes(&index.to_be_bytes()).0));
+    for id in senders.chain([alice.id]) {
+        let sender = Some(Address::Identifier { id, hub: None });
+        let rule = AccessRule { agent: None, sender, access: Some(Access::Block) };
+        simulation.call_node::<AccessRule>(1, ContactsCommand::SetAccessRule(rule));
+    }
+    simulation.run_for(Duration::from_secs(1));
+    simulation.stop_host(NODE, StopKind::Kill);
+    simulation.start_host(HUB);
+    simulation.run_for(Duration::from_secs(10));
+
+    simulation.filter_frames(FrameAction::Drop, |sender, receiver, frame| {
+        receiver == NODE && sender != HUB && matches!(frame, Frame::Access(_))
+    });
+    erase_journal(&mut simulation);
+    let message = simulation.send_message(&alice, &bob, "hello");
+    simulation.restore_host(NODE, &backup);
+    assert!(simulation.wait_for_outcome(message).failure.is_some());
+    let command = ContactsCommand::ListAccessRules(Default::default());
+    assert_eq!(simulation.call_node::<Page<AccessRule>>(1, command).items.len(), 601);
 }
 
 #[test]
