@@ -20,7 +20,8 @@ journal was not repeated, any unparsable line was skipped, and a hub without spa
 - A hub returns a list's entries from all invitations, and the node keeps the list at its standby hubs too.
 - The node accepts, offers and transmits nothing before it has applied the list. It records the token of each send until then,
   durably, and cancels those of a revoked one. The state machine checks each call's token against the store.
-- After a known restore, a named token's other sensitive calls get `unavailable` until then.
+- After every start, a named token's other sensitive calls get `unavailable` until then. In the first 3 s they wait instead
+  (`contacts/held_commands.rs`), and so do the default token's calls on dead letters, keys, contacts, rules and cards.
 - Failed appends and refused writes are repeated. A revoked token's file is renamed until the journal has its entry. A damaged
   line stops the start.
 
@@ -28,13 +29,15 @@ journal was not repeated, any unparsable line was skipped, and a hub without spa
 
 `tests/regressions/test_revoked_access.py`: `test_offline_send_of_a_revoked_token_fails_after_a_restart`,
 `test_rules_return_with_a_new_invitation`, `test_failed_appends_to_the_journal_are_repeated`,
-`test_only_a_truncated_line_of_the_journal_is_skipped`, `test_revoked_token_changes_no_rule_before_a_hub_contact` (expected to
-fail in place). `crates/sim/tests/scripted/access_lists.rs`: `backup_hub_returns_the_rules_while_the_home_hub_is_away`,
+`test_only_a_truncated_line_of_the_journal_is_skipped`, `test_revoked_token_changes_no_rule_before_a_hub_contact`,
+`test_valid_token_works_at_once_after_a_restart`, `test_replaced_default_token_changes_no_rule_after_a_rollback` (expected to fail
+in a partition). `crates/sim/tests/scripted/access_lists.rs`: `backup_hub_returns_the_rules_while_the_home_hub_is_away`,
 `rule_that_no_hub_had_space_for_is_written_again`.
 
 ## Cost
 
 One read per API call, and one row per send before the first contact. A migration of the hub's table, and a new frame.
+A node that has reached no hub since its start refuses a valid named token's task updates, cancellations and events.
 
 ## Upgrade step
 
@@ -42,6 +45,9 @@ If a node names a damaged line of `secrets/access.journal` at its start, correct
 
 ## Remaining
 
-Between a whole directory's restore and the first contact with a hub that has the list, a revoked default token can read dead
-letters and change keys, contacts and rules, and after a rollback in place a named one can too. A rollback in place looks like a
-restart without a network, and the default token is the operator's only access.
+Between a whole directory's restore and the first contact with its group, a revoked default token can use messages, tasks and events. If that
+contact takes over 3 s, it can also read dead letters and change keys, contacts and rules.
+
+In history A, the node stops at time T, its hub dies for good, and the operator starts it to run `agent move --without-old-hub` or an emergency
+rotation. In B, the directory is copied at T, the token is reset, the copy comes back without a network, and the token's thief makes the same call. The
+disk, the token and the silence are equal. Refusing both would never end in A, where the call is the only way to reach a hub again.

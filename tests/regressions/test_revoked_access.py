@@ -86,14 +86,42 @@ def test_offline_send_of_a_revoked_token_fails_after_a_restart(cluster):
     assert node.get_outcome(message, 30_000)["failure"]["reason"] == "canceled"
 
 
-@pytest.mark.parametrize(
-    "is_in_place", [False, pytest.param(True, marks=pytest.mark.known_bug("3.6"))]
-)
+@pytest.mark.parametrize("is_in_place", [False, True])
 def test_revoked_token_changes_no_rule_before_a_hub_contact(cluster, is_in_place):
     node, *_ = start_pair(cluster, has_proxies=True)
     token = restore_revoked_token_without_hubs(node, is_in_place)
     status, _ = node.send_request("/v1/access-rules", BLOCK_ALL, token=token)
     assert_promise(status in (401, 503), f"status={status}")
+
+
+@pytest.mark.parametrize(
+    "is_partitioned", [False, pytest.param(True, marks=pytest.mark.known_bug("3.6"))]
+)
+def test_replaced_default_token_changes_no_rule_after_a_rollback(cluster, is_partitioned):
+    node, *_ = start_pair(cluster, has_proxies=True)
+    token = run_token_command(node)
+    node.stop()
+    snapshot = node.create_snapshot()
+    node.start().wait_until_ready()
+    run_token_command(node, "--reset")
+    node.call_api("/v1/access-rules")
+    node.stop()
+    node.restore_snapshot(snapshot, ["data", "secrets"])
+    if is_partitioned:
+        cluster.set_partition([node])
+    for hub in cluster.hubs:
+        cluster.network.delays[("node", hub.name)] = 0.1
+    status, _ = node.start().send_request("/v1/access-rules", BLOCK_ALL, token=token)
+    assert_promise(status == 401, f"status={status}")
+
+
+def test_valid_token_works_at_once_after_a_restart(cluster):
+    node, *_ = start_pair(cluster, has_proxies=True)
+    token = run_token_command(node, "--create", "valid")
+    node.stop()
+    for hub in cluster.hubs:
+        cluster.network.delays[("node", hub.name)] = 0.05
+    assert node.start().send_request("/v1/access-rules", BLOCK_ALL, token=token)[0] == 200
 
 
 def test_rules_return_with_a_new_invitation(cluster):

@@ -127,6 +127,7 @@ impl Components {
                 let (agents, services) = &mut self.borrow_agents(context);
                 agents.cancel_command(services, request);
                 context.event_log.cancel_poll(request);
+                self.access.held_commands.cancel_command(request);
                 self.pass_to_messaging(context, MessagingInput::CommandCancelled(request));
             }
             Input::Stop => context.emit(Event::StopRequested),
@@ -201,6 +202,9 @@ impl Components {
             Command::Identity(command) => {
                 let (agents, services) = &mut self.borrow_agents(context);
                 agents.handle_command(services, request, command);
+            }
+            Command::WithToken(call) if self.access.must_hold_command(context, &call) => {
+                self.access.held_commands.hold_command(request, call)
             }
             Command::WithToken(call) => match self.access.admit_command(context, &call) {
                 Ok(unverified_token) => {
@@ -303,6 +307,12 @@ impl Components {
     fn flush(&mut self, context: &mut Context) {
         self.federation.flush(context);
         self.access.flush(context, &mut self.links, &mut self.identity);
+        for (request, call) in self.access.release_commands(context) {
+            self.handle_command(context, request, call.into());
+            self.dispatch_events(context);
+            // The command may have queued a journal write, and a reply that awaits it.
+            self.access.flush(context, &mut self.links, &mut self.identity);
+        }
         self.messaging.flush(context, &self.links, &mut self.identity, &mut self.pins);
         self.directory.flush(context, &mut self.pins);
         let (agents, services) = &mut self.borrow_agents(context);

@@ -4,6 +4,7 @@ mod access;
 mod access_keys;
 mod foreign_lists;
 mod group_reads;
+mod held_commands;
 mod replication;
 mod unverified_sends;
 

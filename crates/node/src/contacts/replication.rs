@@ -20,6 +20,7 @@ use super::access::format_selector;
 use super::access_keys::{DerivedKeys, derive_keys};
 use super::foreign_lists::ForeignLists;
 use super::group_reads::GroupReads;
+use super::held_commands::HeldCommands;
 use super::unverified_sends;
 use crate::access_journal::{AccessChange, AccessEntry};
 use crate::command::{
@@ -81,6 +82,7 @@ pub(crate) struct AccessReplication {
     /// Whether `pending_rules` has blocks that do not apply yet.
     has_new_pending_rules: bool,
     group_reads: GroupReads,
+    pub held_commands: HeldCommands,
     /// By link and list.
     hub_copies: BTreeMap<(LinkId, Digest), HubCopy>,
     foreign_lists: ForeignLists,
@@ -127,6 +129,7 @@ impl AccessReplication {
             key: context.io.store.get(&KEY, &()),
             former_keys: context.io.store.get(&FORMER_KEYS, &()).unwrap_or_default(),
             foreign_hub_count: identity.keys.foreign_hubs.len(),
+            held_commands: HeldCommands::new(context.io.now.monotonic),
             ..Self::default()
         };
         let rows = context.io.store.scan(&ENTRIES, .., usize::MAX);
@@ -326,6 +329,28 @@ impl AccessReplication {
         self.next_exchange.entries.extend(lost_entries);
     }
 
+    /// Whether `call` waits for the hubs' revocations. The default token's messages and tasks do not,
+    /// since they must work without a hub.
+    pub fn must_hold_command(&self, context: &Context, call: &TokenCommand) -> bool {
+        let is_messaging =
+            matches!(*call.command, Command::Outbox(_) | Command::Tasks(_) | Command::Events(_));
+        self.is_holding_commands(context)
+            && needs_verified_token(&call.command)
+            && !(call.is_default_token && is_messaging)
+    }
+
+    pub fn release_commands(&mut self, context: &Context) -> Vec<(RequestId, TokenCommand)> {
+        match self.is_holding_commands(context) {
+            true => Vec::new(),
+            false => self.held_commands.take_commands(),
+        }
+    }
+
+    fn is_holding_commands(&self, context: &Context) -> bool {
+        self.phase == Phase::AwaitingPrimary
+            && !self.held_commands.is_expired(context.io.now.monotonic)
+    }
+
     /// Returns the token's digest if a hub may still report it as revoked.
     pub fn admit_command(
         &self,
@@ -339,11 +364,12 @@ impl AccessReplication {
         {
             return Err(ApiError::new(ErrorCode::Unavailable, reason));
         }
+        // A rollback in place sets no mark.
         if !call.is_default_token
             && needs_verified_token(&call.command)
-            && is_restored(&context.io.store)
+            && (self.phase == Phase::AwaitingPrimary || is_restored(&context.io.store))
         {
-            let message = "the node was restored, and no hub has confirmed yet that the bearer token is not revoked";
+            let message = "since the node's start, its hubs have not confirmed that the bearer token is not revoked";
             return Err(ApiError::new(ErrorCode::Unavailable, message));
         }
         Ok((self.phase != Phase::Complete).then_some(call.token_digest))
@@ -394,6 +420,7 @@ impl AccessReplication {
         retry_times
             .chain(self.journal_retry_at)
             .chain(deadline)
+            .chain(self.held_commands.next_timeout())
             .chain(self.foreign_lists.next_timeout())
             .min()
     }
