@@ -1,6 +1,6 @@
 # 15.5 An agent created with an offline secret during a failover does not attach
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -16,18 +16,19 @@ New agents of a restored group need an owner proof. Only the home hub records on
 
 ## Fix
 
-None was attempted. The node could keep the proof's key until the attach, but that is the next rotation key, which an offline secret is meant to keep
-out of memory. An acting primary could replicate the proof instead.
+The creation signs the proof at once, bound to the node's process instead of a link (`identity/owner_proofs.rs`). The node keeps it in memory until the
+first attach, and gives it only to the home hub, on request. A hub accepts that binding only for an inception.
 
 ## Tests
 
-In `tests/regressions/test_group_restores.py`: `test_agent_created_with_an_offline_secret_in_a_failover_attaches` is expected to fail.
+In `tests/regressions/test_group_restores.py`: `test_agent_created_with_an_offline_secret_in_a_failover_attaches`.
 
 ## Cost
 
-None.
+One more signature for each agent that is created with a supplied secret. If the node restarts before the attach, the agent still needs
+`agent recover --secret-file`, as does every agent without its secret after a group restore.
 
-## Remaining
+## Failed attempts and wrong guesses
 
-In a group that was once restored, an agent created with `--secret-file` during a failover stays `attaching` until the operator runs
-`agent recover --secret-file`, as its `wait_reason` says.
+Two designs were not built. Keeping the proof's key would keep the next rotation key in memory. Storing the proof would let the thief of a backup
+revive the first key after another group restore.

@@ -130,7 +130,6 @@ def test_restored_hub_cosigns_while_another_of_five_is_down(cluster):
     node.run_command("agent", "rotate", "alice", "--emergency", "--keep-secret", "--timeout", "60s")
 
 
-@pytest.mark.known_bug("15.5")
 def test_agent_created_with_an_offline_secret_in_a_failover_attaches(cluster):
     hubs = cluster.start_hubs(3)
     backups = {hub: hub.create_backup() for hub in hubs}

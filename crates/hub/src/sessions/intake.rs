@@ -5,7 +5,9 @@
 
 use zoweave_protocol::key_log::MergeOutcome;
 use zoweave_protocol::wire::LinkError;
-use zoweave_protocol::wire::session::{Login, LoginRefusal, LoginReply, MAX_EVENT_COUNT, Verdict};
+use zoweave_protocol::wire::session::{
+    KeyProof, Login, LoginRefusal, LoginReply, MAX_EVENT_COUNT, Verdict,
+};
 use zoweave_protocol::{Digest, HubId, InvitationId, ProcessId, RotationReason, parallel};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::Cost;
@@ -86,10 +88,17 @@ impl Sessions {
             batch.extend(self.unverified_logins.pop().map(|(_, pending)| pending));
         }
         batch.retain(|pending| self.accepts_logins(pending.link));
-        let validities = parallel::map(&batch, |PendingLogin { login, binding, .. }| {
-            let mut proofs = std::iter::once(&login.proof).chain(login.owner_proof());
-            proofs.all(|proof| proof.verify(*binding, login.agent, login.tip))
-        });
+        let validities =
+            parallel::map(&batch, |PendingLogin { login, binding, process_id, .. }| {
+                let is_valid =
+                    |proof: &KeyProof, binding| proof.verify(binding, login.agent, login.tip);
+                is_valid(&login.proof, *binding)
+                    && login.owner_proof().is_none_or(|proof| {
+                        is_valid(proof, *binding)
+                            || (login.tip.sequence_number == 0
+                                && is_valid(proof, KeyProof::derive_process_binding(*process_id)))
+                    })
+            });
         let (mut submitting_logins, mut submissions) = (Vec::new(), Vec::new());
         for (mut pending, is_valid) in batch.into_iter().zip(validities) {
             if !is_valid {

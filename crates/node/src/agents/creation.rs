@@ -128,8 +128,13 @@ impl Creation {
             .collect();
         names.retain(|name| !is_alias(context, identity, name));
         let inceptions = parallel::map(&names, |name| secret.build_inception(name, hub));
+        let ids = Vec::from_iter(inceptions.iter().map(|inception| inception.agent()));
         for (name, inception) in names.into_iter().cloned().zip(inceptions) {
             identity.add_agent(context, NewAgent { name, secret, inception, recovery_cause: None });
+        }
+        if !identity.keys.secrets.get_supplied_secrets(request).is_empty() {
+            context.io.budget.charge(CREATION, Cost::of_signatures(ids.len()));
+            identity.presign_owner_proofs(context, secret, &ids);
         }
         Ok(())
     }

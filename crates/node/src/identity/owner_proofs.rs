@@ -9,13 +9,15 @@
 
 use std::time::Duration;
 
-use zoweave_protocol::{AgentId, OwnerTag, SigningKey};
+use zoweave_protocol::wire::session::KeyProof;
+use zoweave_protocol::{AgentId, OwnerTag, RotationSecret, SigningKey, parallel};
 use zoweave_runtime::store::RestoreMark;
 use zoweave_runtime::{Store, Table};
 
 use super::Identity;
 use super::keys::{Keys, Phase, RecoveryCause};
 use super::sessions::LOGIN_RETRY_DELAY;
+use crate::links::Links;
 use crate::{Context, table_ids};
 
 const RESTORE_MARK: RestoreMark = RestoreMark::new("key-logs");
@@ -112,7 +114,10 @@ impl Identity {
         }
         let state = if self.may_have_lost_rotations(&context.io.store, id) {
             OwnerProofState::MissingRotationBound
-        } else if self.keys.find_secret(id).is_none() {
+        } else if self.keys.find_secret(id).is_none()
+            && (self.sessions[id].presigned_owner_proof.is_none()
+                || self.keys[id].tip().sequence_number > 0)
+        {
             OwnerProofState::MissingSecret
         } else {
             OwnerProofState::Available
@@ -141,6 +146,42 @@ impl Identity {
         let secret = self.keys.find_secret(id)?;
         let controller = &self.keys[id];
         Some(secret.derive_rotation_key(controller.name(), controller.tip().sequence_number + 1))
+    }
+
+    /// Lets new agents attach after the request that has supplied their `secret` has ended. Unlike the
+    /// key that signs it, such a proof cannot extend a log.
+    pub(crate) fn presign_owner_proofs(
+        &mut self,
+        context: &Context,
+        secret: &RotationSecret,
+        ids: &[AgentId],
+    ) {
+        let binding = KeyProof::derive_process_binding(context.process_id);
+        let agents = Vec::from_iter(
+            (ids.iter().filter_map(|&id| self.keys.get(id)))
+                .map(|controller| (controller.id(), controller.name(), controller.tip())),
+        );
+        let proofs = parallel::map(&agents, |&(id, name, tip)| {
+            let key = secret.derive_rotation_key(name, tip.sequence_number + 1);
+            (id, KeyProof::new(&key, binding, id, tip))
+        });
+        for (id, proof) in proofs {
+            self.sessions.set_presigned_owner_proof(id, proof);
+        }
+    }
+
+    /// Only the home hub gets the proof, since it is valid on any link that names this process.
+    pub(super) fn find_presigned_owner_proof(
+        &self,
+        store: &Store,
+        links: &Links,
+        id: AgentId,
+    ) -> Option<KeyProof> {
+        let (session, state) = (&self.sessions[id], self.keys[id].latest_key_state());
+        let proof = session.owner_proof_state.and(session.presigned_owner_proof.as_deref())?;
+        links.get_home_link(state.home_hub)?;
+        (state.tip.sequence_number == 0 && !self.may_have_lost_rotations(store, id))
+            .then(|| proof.clone())
     }
 
     /// Whether both the node and its group may have lost events. Only an ordinary one cannot fork then.

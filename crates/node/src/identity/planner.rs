@@ -59,6 +59,7 @@ impl Identity {
         }
         for login in &mut logins {
             login.owner_key = self.derive_owner_key(&context.io.store, login.id);
+            login.owner_proof = self.find_presigned_owner_proof(&context.io.store, links, login.id);
         }
         self.sessions.send_logins(context, &self.keys, logins);
     }

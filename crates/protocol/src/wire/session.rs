@@ -196,6 +196,11 @@ impl KeyProof {
         Self { signing_key: key.public_key(), signature }
     }
 
+    /// Replaces the link's binding in the owner proof of a new agent, which may precede the link.
+    pub fn derive_process_binding(process_id: ProcessId) -> Digest {
+        Digest::hash_bytes(&crate::codec::encode(&("owner proof of a process", process_id)))
+    }
+
     #[must_use]
     pub fn verify(&self, link_binding: Digest, agent: AgentId, tip: Tip) -> bool {
         self.signing_key.verify(Domain::Login, &(link_binding, agent, tip), &self.signature)

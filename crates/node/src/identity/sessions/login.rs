@@ -31,6 +31,8 @@ pub struct LoginDraft {
     key: SigningKey,
     /// Signs the owner proof of an attach.
     pub owner_key: Option<SigningKey>,
+    /// Applies without an `owner_key`.
+    pub owner_proof: Option<KeyProof>,
 }
 
 impl Sessions {
@@ -68,6 +70,7 @@ impl Sessions {
             intent,
             key,
             owner_key: None,
+            owner_proof: None,
         })
     }
 
@@ -75,7 +78,8 @@ impl Sessions {
     pub fn send_logins(&mut self, context: &mut Context, keys: &Keys, drafts: Vec<LoginDraft>) {
         let proofs = parallel::map(&drafts, |draft| {
             let prove_key = |key| KeyProof::new(key, draft.link.binding, draft.id, draft.tip);
-            (prove_key(&draft.key), draft.owner_key.as_ref().map(prove_key))
+            let owner_proof = draft.owner_key.as_ref().map(prove_key);
+            (prove_key(&draft.key), owner_proof.or_else(|| draft.owner_proof.clone()))
         });
         let mut logins = LinkBatches::default();
         for (draft, (proof, new_owner_proof)) in drafts.into_iter().zip(proofs) {
@@ -154,6 +158,10 @@ impl Sessions {
         state: OwnerProofState,
     ) -> Option<OwnerProofState> {
         self.sessions[&id].owner_proof_state.replace(state)
+    }
+
+    pub fn set_presigned_owner_proof(&mut self, id: AgentId, proof: KeyProof) {
+        self.sessions[&id].presigned_owner_proof = Some(Box::new(proof));
     }
 
     pub fn set_first_login_event(&mut self, id: AgentId, sequence_number: u32) {

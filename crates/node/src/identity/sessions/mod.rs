@@ -171,6 +171,7 @@ impl Sessions {
         session.attached_epoch = Some(attachment.epoch);
         (session.state, session.is_ended_by_rotation) = (State::Attached(attachment), false);
         (session.last_notice, session.owner_proof_state) = (None, None);
+        session.presigned_owner_proof = None;
         if may_be_behind || session.confirmed_version < session.awaited_version {
             self.request_confirmation(context, id, None, Confirmation::Immediate);
         }

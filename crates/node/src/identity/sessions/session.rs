@@ -1,6 +1,6 @@
 //! The state of one agent's session.
 
-use zoweave_protocol::wire::session::{LoginRefusal, Predecessor};
+use zoweave_protocol::wire::session::{KeyProof, LoginRefusal, Predecessor};
 use zoweave_protocol::{Epoch, Instant, Notice, StateVersion, Tip};
 use zoweave_runtime::LinkId;
 
@@ -34,6 +34,8 @@ pub struct Session {
     pub(super) obstacle: Option<Obstacle>,
     /// Present from the verdict `NeedOwnerProof` until the next attach.
     pub owner_proof_state: Option<OwnerProofState>,
+    /// Until the first attach of an agent that this process has created with a supplied secret.
+    pub presigned_owner_proof: Option<Box<KeyProof>>,
     /// The notice of the last epoch, while the agent is detached. An acting primary may lack it.
     pub(super) last_notice: Option<Box<Notice>>,
     pub(super) rotation_grant: GrantState,
