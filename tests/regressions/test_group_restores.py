@@ -6,6 +6,7 @@ import pytest
 
 from harness.checks import assert_promise, wait_until
 from harness.process import create_snapshots, kill_processes, start_processes
+from test_restored_nodes import restore_directory, snapshot_directory
 
 
 def test_restored_owner_rotates_past_its_revoked_keys(cluster):
@@ -28,6 +29,33 @@ def test_restored_owner_rotates_past_its_revoked_keys(cluster):
     assert cluster.resolve_address(address)["status"] == "withheld"
     owner.run_command("agent", "recover", "--all", "--lost-rotations", "4", "--timeout", "90s")
     assert cluster.resolve_address(address)["notice"]["tip"]["sequence_number"] > 4
+
+
+@pytest.mark.parametrize("has_later_secrets", [True, False])
+def test_rotation_bound_survives_a_second_restore(cluster, has_later_secrets):
+    hubs = cluster.start_hubs(2)
+    owner = cluster.start_node("owner", hubs[0])
+    owner.create_agent("alice")
+    snapshot = snapshot_directory(owner)
+    backups = {process: process.create_backup() for process in [*hubs, owner]}
+    address = owner.create_agent("carol")["address"]
+    owner.run_command("agent", "rotate", "carol")
+    kill_processes(backups)
+    for process, backup in backups.items():
+        process.restore_backup(backup)
+    start_processes(backups)
+    wait_for_rotation_bound_request(owner)
+    owner.run_command("agent", "recover", "--all", "--lost-rotations", "1", "--timeout", "90s")
+
+    if has_later_secrets:
+        owner.restore_backup(backups[owner])
+    else:
+        restore_directory(owner, snapshot)
+    owner.start().wait_for_state("alice", "attached", timeout=90)
+    assert owner.create_agent("carol")["address"] == address
+
+    tip = cluster.resolve_address(address)["notice"]["tip"]
+    assert_promise(tip["sequence_number"] > 1, f"the replaced key has a notice: {tip}")
 
 
 def wait_for_rotation_bound_request(node):

@@ -8,7 +8,7 @@ use std::sync::{Mutex, PoisonError};
 
 use serde::{Deserialize, Serialize};
 use zoweave_client::types::Access;
-use zoweave_protocol::{AgentId, Digest, HubId, Name};
+use zoweave_protocol::{AgentId, Digest, HubId, Name, OwnerTag};
 use zoweave_runtime::files;
 
 use crate::api::Tokens;
@@ -42,6 +42,8 @@ pub enum AccessChange {
         generation: u64,
         proof: Digest,
     },
+    /// The revision is the operator's bound on the lost rotations of this secret's forgotten agents.
+    RotationBound(OwnerTag),
 }
 
 pub trait AccessJournal: std::fmt::Debug + Send + Sync {

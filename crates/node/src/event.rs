@@ -2,7 +2,7 @@
 //! step that emitted it, so their reactions commit together.
 
 use zoweave_client::types::ApiError;
-use zoweave_protocol::{AgentId, Evidence, HubId};
+use zoweave_protocol::{AgentId, Evidence, HubId, OwnerTag};
 use zoweave_runtime::LinkId;
 
 use crate::keyring::writer::WriteOwner;
@@ -57,6 +57,11 @@ pub enum Event {
     /// The stored log of a local agent has begun or grown.
     AgentKeysAdded {
         agent: AgentId,
+    },
+    /// An agent has repeated `bound` lost rotations, as each new agent of its secret must.
+    RotationBoundApplied {
+        owner_tag: OwnerTag,
+        bound: u64,
     },
     /// This step is the agent's recovery commit: its open tasks end, their unfinished messages
     /// fail, and its claimed inbox messages become dead letters.

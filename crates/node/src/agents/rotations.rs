@@ -10,11 +10,9 @@ use zoweave_runtime::RequestId;
 
 use super::requests::{Condition, build_state_error};
 use super::{AgentCommands, Services};
+use crate::identity::MAX_LOST_ROTATION_COUNT;
 use crate::identity::keys::RotationRequest;
 use crate::keyring::Change;
-
-/// A sixteenth of the longest log, so that a mistyped bound cannot fill it.
-const MAX_LOST_ROTATION_COUNT: u32 = 4096;
 
 /// One rotation, move, retirement or recovery of several agents.
 pub(super) struct RotationCommand {

@@ -27,7 +27,7 @@ use crate::command::{
     ContactsCommand, DirectoryCommand, IdentityCommand, InboxCommand, OutboxCommand, TasksCommand,
     TokenCommand,
 };
-use crate::identity::{Agent, Identity};
+use crate::identity::{Agent, Identity, raise_rotation_bound};
 use crate::links::Links;
 use crate::{Command, Context, Event, Reply, read_stored_keys, table_ids};
 
@@ -82,6 +82,8 @@ pub(crate) struct AccessReplication {
     /// Whether `pending_rules` has blocks that do not apply yet.
     has_new_pending_rules: bool,
     group_reads: GroupReads,
+    /// The [`AccessChange::RotationBound`] entries for the next flush.
+    new_bounds: Vec<AccessEntry>,
     pub held_commands: HeldCommands,
     /// By link and list.
     hub_copies: BTreeMap<(LinkId, Digest), HubCopy>,
@@ -231,14 +233,16 @@ impl AccessReplication {
         }
     }
 
-    /// Applies all entries but the rules, which wait for [`Self::apply_pending_rules`].
+    /// Applies all entries but the rules and bounds, which wait for [`Self::apply_pending_rules`].
     fn merge_current_list(
         &mut self,
         context: &mut Context,
         identity: &Identity,
         mut entries: Vec<AccessEntry>,
     ) {
-        let is_rule = |entry: &mut AccessEntry| matches!(entry.change, AccessChange::Rule { .. });
+        let is_rule = |entry: &mut AccessEntry| {
+            matches!(entry.change, AccessChange::Rule { .. } | AccessChange::RotationBound(_))
+        };
         for mut entry in entries.extract_if(.., is_rule) {
             let subject = format_subject(&entry.change);
             let stored = context.io.store.get(&ENTRIES, &subject);
@@ -377,6 +381,10 @@ impl AccessReplication {
 
     pub fn handle_event(&mut self, event: &Event) {
         self.is_dirty |= matches!(event, Event::LinkUp { .. } | Event::AgentKeysAdded { .. });
+        if let Event::RotationBoundApplied { owner_tag, bound } = *event {
+            let change = AccessChange::RotationBound(owner_tag);
+            self.new_bounds.push(AccessEntry { revision: bound, change });
+        }
     }
 
     pub fn flush(&mut self, context: &mut Context, links: &mut Links, identity: &mut Identity) {
@@ -386,6 +394,11 @@ impl AccessReplication {
             self.update_key(context, identity);
         }
         self.read_hub_copies(context, links);
+        if !self.new_bounds.is_empty() {
+            let bounds = std::mem::take(&mut self.new_bounds);
+            let entries = self.merge_entries(context, identity, bounds);
+            self.next_exchange.entries.extend(entries);
+        }
         self.record_joined_hubs(context, identity);
         self.read_foreign_lists(context, links, identity);
         self.read_groups(context, links);
@@ -682,7 +695,7 @@ impl AccessReplication {
                 .is_none_or(|stored| stored.revision < entry.revision);
             if is_later {
                 context.io.store.put(&ENTRIES, &subject, entry);
-                apply_change(context, identity, &entry.change);
+                apply_change(context, identity, entry);
             }
             is_later
         });
@@ -778,8 +791,11 @@ fn needs_verified_token(command: &Command) -> bool {
     }
 }
 
-fn apply_change(context: &mut Context, identity: &Identity, change: &AccessChange) {
-    let &AccessChange::Rule { ref agent, sender, access } = change else { return };
+fn apply_change(context: &mut Context, identity: &Identity, entry: &AccessEntry) {
+    if let AccessChange::RotationBound(owner_tag) = entry.change {
+        return raise_rotation_bound(&mut context.io.store, owner_tag, entry.revision);
+    }
+    let AccessChange::Rule { ref agent, sender, access } = entry.change else { return };
     if let Err(error) =
         context.access_rules.set_rule(&mut context.io.store, (agent.clone(), sender), access)
     {
@@ -797,6 +813,7 @@ fn format_subject(change: &AccessChange) -> String {
         AccessChange::RevokedToken(digest) => digest.to_string(),
         AccessChange::JoinedHub(hub) => format!("hub {hub}"),
         AccessChange::RevokedList(list) => format!("list {list}"),
+        AccessChange::RotationBound(owner_tag) => format!("bound {owner_tag}"),
         AccessChange::KeyGeneration { generation, proof } => {
             format!("generation {generation} {proof}")
         }

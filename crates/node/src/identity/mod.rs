@@ -34,6 +34,7 @@ pub use self::agent::{Agent, Attached};
 use self::cosigners::Cosigners;
 use self::keys::{Keys, Phase, RecoveryCause, RotationRequest};
 use self::move_preparations::MovePreparations;
+pub(crate) use self::owner_proofs::{MAX_LOST_ROTATION_COUNT, raise_rotation_bound};
 use self::sessions::Sessions;
 use crate::keyring::Change;
 use crate::keyring::writer::WriteOwner;

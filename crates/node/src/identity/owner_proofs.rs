@@ -18,7 +18,10 @@ use super::Identity;
 use super::keys::{Keys, Phase, RecoveryCause};
 use super::sessions::LOGIN_RETRY_DELAY;
 use crate::links::Links;
-use crate::{Context, table_ids};
+use crate::{Context, Event, table_ids};
+
+/// A sixteenth of the longest log, so that a mistyped bound cannot fill it.
+pub(crate) const MAX_LOST_ROTATION_COUNT: u32 = 4096;
 
 const RESTORE_MARK: RestoreMark = RestoreMark::new("key-logs");
 /// The agents that have not attached since a known restore of this node.
@@ -26,7 +29,8 @@ const RESTORED_LOGS: Table<AgentId, ()> = Table::new(table_ids::RESTORED_LOGS);
 /// The row exists from a known restore until an agent attaches at the default hub, or the operator
 /// gives a bound. Meanwhile that hub's group may have lost the same agents as the node.
 const UNCHECKED_RESTORE: Table<(), ()> = Table::new(table_ids::UNCHECKED_RESTORE);
-/// By secret, the highest `lost_rotation_count` that an agent has repeated.
+/// By secret, the highest `lost_rotation_count` that an agent has repeated. The access list has a
+/// copy, which survives the next restore.
 const ROTATION_BOUNDS: Table<OwnerTag, u32> = Table::new(table_ids::ROTATION_BOUNDS);
 
 /// What an agent lacks after its hub has asked for an owner proof.
@@ -55,6 +59,13 @@ pub(super) fn mark_restored_log(store: &mut Store, id: AgentId) {
 pub(super) fn unmark_restored_log(store: &mut Store, id: AgentId) {
     if store.contains(&RESTORED_LOGS, &id) {
         store.delete(&RESTORED_LOGS, &id);
+    }
+}
+
+pub(crate) fn raise_rotation_bound(store: &mut Store, owner_tag: OwnerTag, bound: u64) {
+    let bound = bound.min(MAX_LOST_ROTATION_COUNT.into()) as u32;
+    if store.get(&ROTATION_BOUNDS, &owner_tag) < Some(bound) {
+        store.put(&ROTATION_BOUNDS, &owner_tag, &bound);
     }
 }
 
@@ -87,9 +98,10 @@ impl Identity {
         if controller.tip().sequence_number >= target {
             self.rotation_targets.swap_remove(&id);
             let (store, owner_tag) = (&mut context.io.store, controller.registration().owner_tag);
-            let bound = store.get(&ROTATION_BOUNDS, &owner_tag).unwrap_or(0);
-            store.put(&ROTATION_BOUNDS, &owner_tag, &bound.max(target - start - 1));
+            let bound = u64::from(target - start - 1);
+            raise_rotation_bound(store, owner_tag, bound);
             mark_restore_checked(store);
+            context.emit(Event::RotationBoundApplied { owner_tag, bound });
             unmark_restored_log(&mut context.io.store, id);
             self.sessions.detach(context, id);
         } else if matches!(controller.phase(), Phase::Active) && controller.departure().is_none() {
