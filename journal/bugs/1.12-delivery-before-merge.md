@@ -20,18 +20,26 @@ While its restore mark is set, the hub also needs two thirds of its neighbors, o
 restarts. The wait ends after `notice_ttl` at the latest, when the notices of the revoked keys have expired. Requiring every
 neighbor would let one dead hub stop each restore.
 
+A rollback in place sets no mark. So each new bulletin advances the hub's rollback counter, and a low or unchecked counter counts as the mark.
+
 ## Tests
 
-`crates/sim/tests/scripted/keys/missed_revocations.rs`: `restored_hub_in_a_minority_delivers_nothing_even_after_a_restart`;
-expected to fail: `hub_that_is_rolled_back_in_place_in_a_minority_delivers_nothing`.
+`crates/sim/tests/scripted/keys/missed_revocations.rs`: `restored_hub_in_a_minority_delivers_nothing_even_after_a_restart` and
+`hub_that_is_rolled_back_in_place_in_a_minority_delivers_nothing`.
 
 ## Cost
 
-A restored hub in a minority delivers nothing.
+A restored hub in a minority delivers nothing. While rotations arrive, an otherwise idle hub replicates up to one counter a second.
+
+## Failed attempts and wrong guesses
+
+Waiting after every start fixed the rollback too, but failed `hub_stops_waiting_for_neighbors_that_never_answer`: a hub that has only crashed must deliver.
+
+The rollback in place was first taken for a case without a fix. The hub's own disk equals that after a crash, but its group's counters need not.
 
 ## Remaining
 
 A recipient that has not seen a rotation can still get mail under the revoked key, until its notice expires, if its hub lost the
-rotation and every hub that it merges has missed it too: after a rollback in place during a partition, or after a restore at which
-two thirds of the neighbors lack it. The first case has the same disk and the same reachable peers as a hub that crashed before
-the rotation, which must keep delivering.
+rotation and every hub that it merges has missed it too. That takes a restore at which two thirds of the neighbors lack it, or a rollback in place
+during a partition before any counter that covers the rotation has reached the hubs on its side. In both, every reachable disk equals that of a history in which
+the hub never got the rotation, and in which it must deliver.

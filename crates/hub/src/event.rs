@@ -81,6 +81,8 @@ pub enum Event {
     // From the broadcast.
     /// The hub has merged its neighbors' rotations, so it may deliver envelopes.
     BroadcastSynchronized,
+    /// The hub has stored a bulletin that it lacked.
+    BulletinStored,
 
     // From views.
     /// The hub has compared its rollback counter with its group's.

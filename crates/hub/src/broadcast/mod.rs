@@ -184,6 +184,9 @@ impl Broadcast {
                 self.reconciler.reset_neighbor(*hub);
             }
             Event::LinkClosed { link } => self.watchers.remove_link(*link),
+            Event::DiskChecked { is_restored } => {
+                self.reconciler.record_disk_check(&mut context.io.store, *is_restored)
+            }
             Event::AgentCurrent { .. } | Event::WitnessCurrent => {
                 self.reconciler.start_synchronization_timeout(context.io.now.monotonic);
             }
@@ -238,6 +241,7 @@ impl Broadcast {
         let was_fetched = matches!(route, Route::Fetch);
         self.forward_bulletin(context, route, id);
         if is_new {
+            context.emit(Event::BulletinStored);
             self.reconciler.queue_offer(id, was_fetched, context.io.now.monotonic);
             if let BulletinContent::Rotations(events) = content {
                 self.new_event_count += events.len() as u64;

@@ -16,12 +16,12 @@ use zoweave_protocol::wire::{BroadcastFrame, LinkError, split_into_batches};
 use zoweave_protocol::{HubId, Instant, Timestamp};
 use zoweave_runtime::store::RestoreMark;
 use zoweave_runtime::token_bucket::{Rate, TokenBucket};
-use zoweave_runtime::{LinkId, Timers};
+use zoweave_runtime::{LinkId, Store, Table, Timers};
 
 use super::archive::{self, Archive};
 use super::offers::{NeighborClass, OfferQueues};
 use super::overlay::{self, Overlay};
-use crate::{Context, Event};
+use crate::{Context, Event, table_ids};
 
 /// After this time, a requested bulletin is also requested from the next neighbor that offered it.
 const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
@@ -42,6 +42,8 @@ const REQUIRED_NEIGHBOR_COUNT: usize = 2;
 const SYNCHRONIZATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// Set until a restored hub is synchronized.
 const RESTORE_MARK: RestoreMark = RestoreMark::new("broadcast");
+/// The row has the effect of [`RESTORE_MARK`], for a restore that only the rollback counter has revealed.
+const DETECTED_ROLLBACK: Table<(), ()> = Table::new(table_ids::DETECTED_BROADCAST_ROLLBACK);
 
 #[derive(Default)]
 pub(super) struct Reconciler {
@@ -55,6 +57,8 @@ pub(super) struct Reconciler {
     /// Whether a neighbor may have work to do.
     is_dirty: bool,
     is_synchronized: bool,
+    /// Whether this process has compared its rollback counter with its group's.
+    is_disk_checked: bool,
     synchronization_deadline: Option<Instant>,
     /// By then, the notices of all keys whose revocation a restore has erased have expired.
     restore_deadline: Option<Instant>,
@@ -97,6 +101,13 @@ impl Reconciler {
     pub fn start_synchronization_timeout(&mut self, now: Instant) {
         if !self.is_synchronized {
             self.synchronization_deadline.get_or_insert(now + SYNCHRONIZATION_TIMEOUT);
+        }
+    }
+
+    pub fn record_disk_check(&mut self, store: &mut Store, is_restored: bool) {
+        self.is_disk_checked = true;
+        if is_restored && !self.is_synchronized {
+            store.put(&DETECTED_ROLLBACK, &(), &());
         }
     }
 
@@ -240,6 +251,9 @@ impl Reconciler {
             if RESTORE_MARK.is_set(&context.io.store) {
                 RESTORE_MARK.clear(&mut context.io.store);
             }
+            if context.io.store.contains(&DETECTED_ROLLBACK, &()) {
+                context.io.store.delete(&DETECTED_ROLLBACK, &());
+            }
             self.is_synchronized = true;
             self.synchronization_deadline = None;
             context.emit(Event::BroadcastSynchronized);
@@ -293,7 +307,9 @@ impl Reconciler {
         3 * merged_count < 2 * self.neighbors.len()
             && 2 * (merged_count + 1) <= context.federation.hubs().len()
             && now < deadline
-            && RESTORE_MARK.is_set(&context.io.store)
+            && (!self.is_disk_checked
+                || RESTORE_MARK.is_set(&context.io.store)
+                || context.io.store.contains(&DETECTED_ROLLBACK, &()))
     }
 
     fn has_merged_enough(&self, overlay: &Overlay, now: Instant) -> bool {

@@ -223,7 +223,7 @@ impl Views {
                 }
             }
             // A restore that loses only key events is then reported too.
-            Event::LogExtended { .. } => self.guard.request_counter(),
+            Event::LogExtended { .. } | Event::BulletinStored => self.guard.request_counter(),
             Event::StopRequested => members.for_each(Member::begin_stop),
             _ => {}
         }

@@ -77,10 +77,15 @@ fn restored_hub_in_a_majority_synchronizes_without_most_of_its_neighbors() {
 }
 
 #[test]
-#[should_panic(expected = "bug 1.12: ")]
 fn hub_that_is_rolled_back_in_place_in_a_minority_delivers_nothing() {
-    let status = get_status(&mut restore_in_minority(false), BOB_HUB);
-    assert!(!status.is_synchronized, "bug 1.12: the hub delivers without a rotation that it held");
+    let mut simulation = restore_in_minority(false);
+    let status = get_status(&mut simulation, BOB_HUB);
+    assert!(!status.is_synchronized, "the hub delivers without a rotation that it held");
+
+    simulation.heal_partitions();
+    simulation.run_for(60 * SECOND);
+    let status = get_status(&mut simulation, BOB_HUB);
+    assert!(status.is_synchronized && status.stored_bulletin_count > 0);
 }
 
 #[test]
