@@ -21,18 +21,25 @@ ignored the retirement in its own journal.
 A recorded retirement is final. The node refuses other commands for the agent, and repeats the events up to it. It also makes
 no new change at any sequence number that a recorded change or revocation shows to be taken.
 
+Each other rotation adds its sequence number to `revocation.journal`, in the background.
+
 ## Tests
 
-In `crates/sim/tests/scripted/identity`: `retirement_at_a_removed_hub_survives_a_restore` and
-`forced_move_follows_the_emergency_rotations_that_a_removed_group_has_lost`.
+In `crates/sim/tests/scripted/identity`: `retirement_at_a_removed_hub_survives_a_restore`,
+`forced_move_follows_the_emergency_rotations_that_a_removed_group_has_lost` and
+`forced_move_follows_the_routine_rotations_that_a_removed_group_has_lost`.
 
 ## Cost
 
-None.
+A journal line of about 100 bytes for each rotation, and a sync for each batch of them.
+
+## Failed attempts and wrong guesses
+
+The first attempt recorded a log's length only when the node learned of its hub's removal. That still failed the test, presumably because the node was
+restored before it had fetched that version.
 
 ## Remaining
 
-If a hub is removed with `--abandon-agents`, and all its former cosigners and the node are then restored to before two or
-more routine rotations of an abandoned agent, `move --without-old-hub` forks its log, which freezes the agent once a peer
-shows the longer one (`forced_move_follows_the_routine_rotations_that_a_removed_group_has_lost`). A fix needs former
-cosigners to recover a removed group's logs from each other, and was not attempted.
+If a hub is removed with `--abandon-agents`, and all its former cosigners and the node's whole directory, `secrets/` included, are then restored to before two or
+more rotations of an abandoned agent, `move --without-old-hub` forks its log (`forced_move_follows_the_rotations_that_the_journal_has_lost_too`).
+Every disk that the node can ask then equals that of a history without those rotations, in which the move must succeed. Only a peer's pin or the operator knows more.

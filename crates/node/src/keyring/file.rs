@@ -16,7 +16,7 @@ use super::{Change, JournalEntry, KeyringError, KeyringStorage};
 pub const SECRET_FILE_NAME: &str = "rotation.secret";
 /// One [`JournalEntry`] per line, in JSON.
 pub const JOURNAL_FILE_NAME: &str = "rotation.journal";
-/// The journal's revocations, in the same format. Unlike the other entries, they prevent no fork.
+/// The journal's revocations, in the same format. Unlike the other entries, they determine no event.
 const REVOCATION_FILE_NAME: &str = "revocation.journal";
 /// The owner tags of the secrets that were taken off the host, in JSON.
 const EXPORTED_TAGS_FILE_NAME: &str = "rotation.tags";

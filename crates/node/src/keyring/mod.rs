@@ -53,6 +53,8 @@ pub enum JournalEntry {
     RevokedSecrets { owner_tags: Vec<OwnerTag>, successor: OwnerTag, is_emergency: bool },
     /// The access keys of earlier generations are revoked, since a copy of the data may have leaked.
     RevokedAccessKeys { next_generation: u64 },
+    /// The node has signed the agent's event `sequence_number`, so no new change may take its position.
+    SignedRotation { agent: AgentId, sequence_number: u32 },
 }
 
 impl JournalEntry {
@@ -74,6 +76,7 @@ impl JournalEntry {
                 | Self::RevokedUndiscoveredKeys(_)
                 | Self::RevokedSecrets { .. }
                 | Self::RevokedAccessKeys { .. }
+                | Self::SignedRotation { .. }
         )
     }
 }

@@ -20,6 +20,8 @@ pub struct Revocations {
     /// Whether each revoked secret was revoked in an emergency.
     secrets: HashMap<OwnerTag, bool>,
     successor: Option<OwnerTag>,
+    /// See [`JournalEntry::SignedRotation`].
+    pub(super) signed_tips: HashMap<AgentId, u32>,
     /// The highest known generation of the newest secret's access key.
     pub access_generation: u64,
 }
@@ -50,6 +52,10 @@ impl Revocations {
             }
             JournalEntry::RevokedAccessKeys { next_generation } => {
                 self.access_generation = next_generation.max(self.access_generation);
+            }
+            JournalEntry::SignedRotation { agent, sequence_number } => {
+                let tip = self.signed_tips.entry(agent).or_default();
+                *tip = sequence_number.max(*tip);
             }
             _ => {}
         }
@@ -90,6 +96,15 @@ impl Keys {
                 .map(|&agent| JournalEntry::RevokedKeys { agent, sequence_number: None })
                 .chain([JournalEntry::RevokedUndiscoveredKeys(false)]);
             self.secrets.record_entries(WriteOwner::Background, entries.collect());
+        }
+    }
+
+    /// A removed group replicates nothing, so restores can erase its logs. A forced move must still
+    /// follow their last events, and the node may not run between the removal and its own restore.
+    pub(super) fn record_signed_rotation(&mut self, agent: AgentId, sequence_number: u32) {
+        if !self.secrets.may_have_signed(agent, sequence_number) {
+            let entry = JournalEntry::SignedRotation { agent, sequence_number };
+            self.secrets.record_entries(WriteOwner::Background, vec![entry]);
         }
     }
 

@@ -395,6 +395,7 @@ impl Keys {
         let needs_verdict = self[id].recovery().is_none();
         self.commit_recovery(context, id);
         self.limit_key_revocation(id, prior.tip.sequence_number);
+        self.record_signed_rotation(id, tip.sequence_number);
 
         let controller = &mut self[id];
         controller.append_event(context, &event, keys);

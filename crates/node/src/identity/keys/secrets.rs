@@ -181,6 +181,7 @@ impl Secrets {
     pub fn may_have_signed(&self, agent: AgentId, sequence_number: u32) -> bool {
         self.last_changes.get(&agent) >= Some(&sequence_number)
             || self.revocations.find_first_valid_key(agent) >= Some(sequence_number)
+            || self.revocations.signed_tips.get(&agent) >= Some(&sequence_number)
     }
 
     pub fn has_recorded_retirement(&self, agent: AgentId) -> bool {
@@ -298,6 +299,7 @@ impl Secrets {
                 JournalEntry::RevokedSecrets { .. }
                 | JournalEntry::RevokedKeys { .. }
                 | JournalEntry::RevokedAccessKeys { .. }
+                | JournalEntry::SignedRotation { .. }
                 | JournalEntry::RevokedUndiscoveredKeys(_) => {}
             }
         }

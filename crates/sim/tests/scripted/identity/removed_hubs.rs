@@ -1,6 +1,6 @@
 //! Restored and rebuilt nodes whose logs name a hub that they can no longer join.
 
-use zoweave_node::keyring::KeyringStorage;
+use zoweave_node::keyring::{KeyringStorage, MemoryKeyring};
 
 use super::moves::{build_move, move_agent, remove_first_hub};
 use super::*;
@@ -103,7 +103,7 @@ fn node_whose_agents_left_a_removed_hub_by_name_is_ready_and_regains_them() {
 }
 
 /// Returns the sequence number of a forced move after three rotations that every restore has lost.
-fn move_after_lost_rotations(request: RotateRequest) -> u32 {
+fn move_after_lost_rotations(request: RotateRequest, has_journal: bool) -> u32 {
     let (mut simulation, alice, _) = start_with_agents();
     let hosts = (1..simulation.hub_count()).map(Host::Hub).chain([NODE]);
     let backups = Vec::from_iter(hosts.map(|host| (host, simulation.take_backup(host))));
@@ -112,6 +112,10 @@ fn move_after_lost_rotations(request: RotateRequest) -> u32 {
     }
     simulation.stop_host(HUB, StopKind::Kill);
     remove_first_hub(&mut simulation);
+    if !has_journal {
+        let keyring = MemoryKeyring::new(simulation.keyring(0).take_secrets());
+        simulation.node_config_mut(0).keyring = std::sync::Arc::new(keyring);
+    }
     for (host, backup) in backups {
         simulation.restore_host(host, &backup);
         simulation.run_for(5 * SECOND);
@@ -123,12 +127,17 @@ fn move_after_lost_rotations(request: RotateRequest) -> u32 {
 
 #[test]
 fn forced_move_follows_the_emergency_rotations_that_a_removed_group_has_lost() {
-    assert_eq!(move_after_lost_rotations(RotateRequest::emergency(false)), 4);
+    assert_eq!(move_after_lost_rotations(RotateRequest::emergency(false), true), 4);
+}
+
+#[test]
+fn forced_move_follows_the_routine_rotations_that_a_removed_group_has_lost() {
+    assert_eq!(move_after_lost_rotations(RotateRequest::default(), true), 4);
 }
 
 #[test]
 #[should_panic(expected = "bug 1.8: the move replaces a rotation")]
-fn forced_move_follows_the_routine_rotations_that_a_removed_group_has_lost() {
-    let sequence_number = move_after_lost_rotations(RotateRequest::default());
+fn forced_move_follows_the_rotations_that_the_journal_has_lost_too() {
+    let sequence_number = move_after_lost_rotations(RotateRequest::default(), false);
     assert!(sequence_number > 3, "bug 1.8: the move replaces a rotation");
 }
