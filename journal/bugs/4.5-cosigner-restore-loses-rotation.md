@@ -36,4 +36,9 @@ restores of three of that hub's cosigners within one fault.
 ## Remaining
 
 With two hubs, an emergency rotation during the home hub's absence has one holder, and a restore of that hub before the home hub or the
-owner returns revives the key. Treating that as a group restore would withhold all offline agents after every single restore.
+owner returns revives the key. `restore_of_the_only_cosigner_revives_no_key` is expected to fail.
+
+In history A, the home hub is cut off at time T, and the other hub is later restored to T. In B, the owner also rotates at that hub in between, and
+then stays offline. Both disks and all frames that the home hub gets are equal. In A it must renew the notices of its offline agents, and in B it must not.
+Treating every such restore as a group restore would not end when both hubs are back: each offline agent would stay `withheld` until its owner returns, and
+each node with an offline secret would need its operator. A third hub removes the case.

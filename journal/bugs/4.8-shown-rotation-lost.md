@@ -33,5 +33,9 @@ Up to one read per group for each watched agent that has rotated.
 
 ## Remaining
 
-The restored hub signs the old tip until a peer with the pin or the owner connects. Nothing that it reaches differs from a history without the
-rotation, which was never confirmed.
+The restored hub signs the old tip until a peer with the pin or the owner connects. `rotation_that_only_a_partitioned_hub_was_shown_survives_its_restore`
+is expected to fail.
+
+In history A, a hub is cut off at time T and later restored to T. In B, an owner also shows it a rotation in between, and then stays offline. No frame
+left the partition, so every hub's disk is equal in both. In A the hub must renew the notice of that offline agent, and in B it must not. Waiting would not
+help: only the owner knows the difference, and it need never return. The command in B has not reported success, and the node repeats the rotation whenever it runs.

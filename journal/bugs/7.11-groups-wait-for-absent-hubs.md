@@ -22,9 +22,13 @@ None. These arguments are not model-checked.
 
 - Three restarts: safety rules out a fix. In history A, the three hubs crash at time T. In B, they sign a rotation with the fourth while the other two are cut
   off, and are rolled back to T. The five running hubs have equal disks, and in B only the absent one has the rotation.
-- A rotation in a failover: notices without the home hub's signature would be a change of the trust model, and were not attempted.
-- Two or three hubs: with two, a notice would have one signer, whose restore loses it. With three, a threshold of one would need a read quorum of two, so
-  each restart would wait for the absent hub instead, and a dishonest home hub could get two conflicting notices cosigned.
+- A rotation in a failover: every notice has the home hub's signature, and only that hub has its key. It cannot sign in advance, since the new tip
+  does not exist yet, and would then be a valid notice for a key that it has not seen. Notices by cosigners alone would let three of them vouch for a revoked key
+  against an honest home hub. That is another trust model, and was not built. `agent move` ends the wait.
+- Three hubs: one dishonest hub rules out a fix. In history A, cosigner Y is down, and the honest home hub asks cosigner X to sign for a new agent. In B, X
+  and Y are cut off from each other, and a dishonest home hub has had Y sign that agent's creation and its emergency rotation. X has the same disk and gets the same frames.
+  If one cosignature sufficed, X would vouch for the revoked key in B.
+- Two hubs: in A, one hub is down and the other restarts. In B, both have signed a rotation, and the second is then rolled back in place. It has the same disk in both.
 
 ## Tests
 
