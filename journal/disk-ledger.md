@@ -34,7 +34,8 @@ An account may hold 4, 2, 1 or ½ times the available space, by its depth. The u
 - **A restore wrote one segment.** Its space came back only if all live values fitted on the disk a second time. A segment of
   values now ends at a quarter of the fixed reserve, and a merge moves only as many as fit.
 - **A merge started at three eighths of garbage.** A full disk with 30% delivered stayed full. When the store can grow by at most a
-  quarter, one eighth now suffices.
+  quarter, one eighth sufficed. That still left garbage after a drain: of 1,430 KB, 417 KB came back. Starting once the segments take half of the
+  space gave 677 KB, since 285 KB of live rows count twice, for their next merge. One eighth now suffices once the segments and that merge take half.
 
 `store_that_filled_its_disk_deletes_any_rows_and_regains_their_space` then found two faults that we had not thought of, at seeds 23 and
 211. Both left redo log files large for ever, because the writer inferred their lengths from the generations' sizes. The first fix

@@ -35,10 +35,13 @@ impl DiskSpace {
 }
 
 impl PendingWrites {
+    /// A memtable is written by its checkpoint, and then by a merge.
+    pub fn compute_segment_bytes(&self) -> u64 {
+        2 * self.memtable_bytes + self.block_bytes
+    }
+
     pub fn compute_reserve(&self, space: DiskSpace) -> Reserve {
-        // A memtable is written by its checkpoint, and then by a merge.
-        let segment_bytes = 2 * self.memtable_bytes + self.block_bytes;
-        let unwritten_bytes = segment_bytes.saturating_sub(self.unlisted_bytes);
+        let unwritten_bytes = self.compute_segment_bytes().saturating_sub(self.unlisted_bytes);
         let free_bytes =
             space.available_bytes.saturating_sub(self.unsynced_log_bytes + unwritten_bytes);
         Reserve { size_bytes: space.compute_fixed_reserve(), free_bytes }
