@@ -1,0 +1,28 @@
+# 29.2 An emergency rotation on a restored node loses the blocks since the backup
+
+State: open
+
+## Found by
+
+An independent model that tested upgrades, keys and the operator's tools.
+
+## Symptom
+
+A directory was restored, and the operator ran `rotate --all --emergency`. A sender that was blocked after the backup reached
+the handler. That happens with `--secret-file` if the directory precedes an earlier such rotation, and with `--replace-secret`
+before the node's first link.
+
+## Cause
+
+`update_key` changes to a new, empty list before the node has merged the current one. A former list supplies only revoked
+tokens, and the blocks in memory are discarded. `must_defer_key_change` covers neither a supplied secret nor a replaced one.
+
+## Fix
+
+None yet. The node could derive both keys while it has the secret, and change to the new one after it has read the current list.
+
+## Tests
+
+Expected to fail: `test_block_survives_a_restore_between_two_emergency_rotations` and
+`test_block_survives_a_rotation_before_the_first_link` in `tests/regressions/test_access_key_changes.py`.
+The second test depends on a race, and failed in five of seven runs.

@@ -1,0 +1,25 @@
+# 29.7 After `restore --empty`, an upgraded node accepts another node's secret
+
+State: open
+
+## Found by
+
+An independent model that tested upgrades, keys and the operator's tools.
+
+## Symptom
+
+0.2 had exported and removed the secret. A wrong `--secret-file` took over another node's agent, and the right file was then
+refused.
+
+## Cause
+
+The fix of 22.3 relies on `rotation.tags`, which only 0.3's `export-secret --remove` writes.
+
+## Fix
+
+None yet. The node's start, or `restore`, could record the tags of the stored agents there.
+
+## Tests
+
+Expected to fail: `test_upgraded_and_emptied_node_accepts_only_its_own_secret` in `tests/regressions/test_upgraded_secrets.py`.
+It needs a build of the earlier release.

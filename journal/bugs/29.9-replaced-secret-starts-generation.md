@@ -1,0 +1,26 @@
+# 29.9 The holder of a replaced secret lifts a restored node's blocks
+
+State: open
+
+## Found by
+
+An independent model that tested upgrades, keys and the operator's tools.
+
+## Symptom
+
+After `--replace-secret`, a copy with the old secret ran `rotate --all --emergency --keep-secret` before its first link, and
+allowed a blocked sender. The owner restored a directory from before the replacement, put back the current secret and recovered.
+The block was gone.
+
+## Cause
+
+The old secret proves the copy's `KeyGeneration` entry. So the restored node leaves the revoked list for the copy's, which has
+no `RevokedList` entry, and stores its rules.
+
+## Fix
+
+None yet. The revocation could say that the secret was replaced, so that a node trusts none of that secret's generations.
+
+## Tests
+
+Expected to fail: `test_holder_of_a_replaced_secret_lifts_no_block` in `tests/regressions/test_access_key_changes.py`.

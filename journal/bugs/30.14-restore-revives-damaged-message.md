@@ -1,0 +1,34 @@
+# 30.14 A restore makes a dead letter of a message that failed as damaged and unprocessed
+
+State: open
+
+## Found by
+
+An independent model that tested the clients and connectors.
+
+## Symptom
+
+A message failed as `payload_damaged` without `may_have_been_processed`. Its recipient was restored to a backup with the intact
+payload, and listed it as a dead letter. A retry gave it to a consumer.
+
+## Cause
+
+The fix of 20.6 added a reason for which the inbox fails an unseen message, but `UNPROCESSED_REASONS` lacks it. The restored node
+therefore does not find the logged failure.
+
+## Fix
+
+None was attempted. Add `PayloadDamaged` to that list.
+
+## Tests
+
+In `tests/regressions/test_unprocessed_outcomes.py`, expected to fail:
+`test_restore_makes_no_dead_letter_of_an_unprocessed_message`.
+
+## Cost
+
+None.
+
+## Remaining
+
+After its recipient's restore, a message that failed as `payload_damaged` and unprocessed is a dead letter that can be retried.
