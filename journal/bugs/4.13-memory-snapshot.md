@@ -23,6 +23,7 @@ attach names a logged version that it never issued, it returns to its last confi
 ## Tests
 
 `process_that_resumes_from_a_memory_snapshot_recovers` in `crates/sim/tests/scripted/rollbacks.rs` replaces a report with the lost history's.
+Expected to fail: `memory_snapshot_with_a_confirmed_claim_runs_no_handler_twice`, which takes the snapshot from a second run of the same seed.
 
 ## Cost
 
@@ -32,4 +33,4 @@ About two bytes in each encoded version.
 
 A message whose claim was already confirmed at the snapshot is offered again if the snapshot resumes within 30 s. No fix exists: a process that
 is paused between the confirmation and the offer has the same memory and inputs as one that is snapshotted there and resumed after the offer.
-For the same reason no test can show it without a virtual machine. A history that repeats with identical clock readings is not detected either.
+Asking the hub again before the offer would only move that point. A history that repeats with identical clock readings is not detected either.

@@ -71,6 +71,15 @@ impl Simulation {
         self.control_host(host, |process, world| process.resume(world));
     }
 
+    /// Resumes a memory snapshot of `node` and its application. `replay` is an identical simulation
+    /// that has run only until it paused that node.
+    pub fn resume_memory_snapshot(&mut self, node: usize, mut replay: Self) {
+        self.nodes[node] = replay.nodes.swap_remove(node);
+        // Its connections are dead, which it has yet to notice.
+        self.isolate_host(Host::Node(node));
+        self.resume_host(Host::Node(node));
+    }
+
     /// Copies the durable rows. Writes that no output waits for become durable within about 1 s.
     pub fn take_backup(&mut self, host: Host) -> Backup {
         self.control_host(host, |process, world| process.hardware().take_backup(world))

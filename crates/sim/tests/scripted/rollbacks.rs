@@ -319,6 +319,33 @@ fn process_that_resumes_from_a_memory_snapshot_recovers() {
 }
 
 #[test]
+#[should_panic(expected = "bug 4.13: ")]
+fn memory_snapshot_with_a_confirmed_claim_runs_no_handler_twice() {
+    let pause_before_offer = || {
+        let (mut simulation, alice, bob) = start_pair(3);
+        simulation.filter_frames(FrameAction::Hold, |_, receiver, frame| {
+            receiver == NODE && matches!(frame, Frame::Session(SessionFrame::ConfirmVersions(_)))
+        });
+        let message = simulation.send_message(&alice, &bob, "once");
+        simulation.run_for(Duration::from_millis(500));
+        simulation.clear_frame_filter();
+        // The confirmation arrives now, and the node's next step is later.
+        while simulation.run_next_event(simulation.now()) {}
+        simulation.pause_host(NODE);
+        assert_eq!(simulation.history().count_handler_runs(message), 0);
+        (simulation, message)
+    };
+    let (mut simulation, message) = pause_before_offer();
+    simulation.resume_host(NODE);
+    simulation.assert_delivered(message);
+
+    simulation.resume_memory_snapshot(1, pause_before_offer().0);
+    simulation.run_for(SETTLE_TIME);
+    let run_count = simulation.history().count_handler_runs(message);
+    assert_eq!(run_count, 1, "bug 4.13: the resumed process offers the message again");
+}
+
+#[test]
 fn mail_fence_of_a_recovery_without_an_entry_is_logged_before_the_attach() {
     let (mut simulation, alice, bob) = start_pair(2);
     let backup = simulation.take_backup(NODE);
