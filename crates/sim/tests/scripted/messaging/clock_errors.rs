@@ -164,3 +164,16 @@ fn correction_of_a_slow_clock_counts_at_once() {
     let steady_time = simulation.node_runner(1).unwrap().io().clock.steady_time();
     assert!(steady_time.abs_diff(simulation.wall_time()) < SETTLE_TIME);
 }
+
+#[test]
+#[should_panic(expected = "bug 24.5: the expiry is late")]
+fn idle_time_before_a_restart_is_no_downtime() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.isolate_host(ALICE_NODE);
+    let idle_time = 2 * simulation.settings().max_clock_skew;
+    let message = send_with_ttl(&mut simulation, &alice, &bob, idle_time + Duration::from_secs(5));
+    simulation.run_for(idle_time);
+    simulation.restart_host(ALICE_NODE, StopKind::Kill);
+    simulation.run_for(Duration::from_secs(7));
+    assert!(simulation.get_result(message).is_some(), "bug 24.5: the expiry is late");
+}

@@ -80,3 +80,32 @@ fn query_without_a_send_id_gets_no_earlier_outcome_after_an_undetected_rollback(
     let reason = query_without_send_id(&mut simulation, &alice, second);
     assert!(reason.is_some(), "bug 26.3: an unprocessed message is delivered");
 }
+
+#[test]
+#[should_panic(expected = "bug 24.3: a later message is not sent")]
+fn key_of_a_message_that_expired_just_before_a_crash_is_reused_in_the_first_step() {
+    let (mut simulation, alice, bob) = start_pair();
+    let build_request = |payload: &str| SendRequest {
+        ttl_ms: Some(5000),
+        idempotency_key: Some("daily job".to_owned()),
+        ..SendRequest::new(bob.address.clone(), payload.to_owned())
+    };
+    lose_transfers(&mut simulation, BOB_NODE, EnvelopeKind::Message, |_| true);
+    // The scan of the expiry index for this message delays the scan for the next.
+    let earlier = SendRequest { ttl_ms: Some(4980), ..SendRequest::new(bob.address.clone(), "") };
+    assert_eq!(send_burst(&mut simulation, &alice, &earlier, 1), 1);
+    let first = simulation.send_request(&alice, MessageRequest::Send(build_request("first")));
+    simulation.send_message(&alice, &bob, "between");
+    assert_eq!(simulation.wait_for_outcome(first).failure.unwrap().reason, FailureReason::Expired);
+    simulation.stop_host(ALICE_NODE, zoweave_sim::StopKind::Kill);
+    simulation.run_for(Duration::from_mins(11));
+    simulation.clear_frame_filter();
+    simulation.start_host(ALICE_NODE);
+    assert_eq!(send_burst(&mut simulation, &alice, &build_request("second"), 1), 1);
+    simulation.run_for(Duration::from_mins(2));
+    assert_eq!(
+        list_handled_payloads(&simulation, 1),
+        ["between", "second"],
+        "bug 24.3: a later message is not sent"
+    );
+}

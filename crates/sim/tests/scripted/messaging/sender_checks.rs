@@ -253,3 +253,24 @@ fn unseen_claim_behind_a_stored_claim_of_a_revoked_key_blocks_no_later_message()
     let payloads = response.messages.iter().map(|message| message.payload.as_text().unwrap());
     assert_eq!(Vec::from_iter(payloads), ["later"]);
 }
+
+#[test]
+#[should_panic(expected = "bug 24.4: the poll still waits")]
+fn open_poll_gets_a_withheld_claim_once_its_sender_is_unblocked() {
+    let (mut simulation, alice, _) = start_with_stored_message();
+    let consumer = create_consumer("consumer", 1);
+    assert_eq!(poll_payloads(&mut simulation, &mut consumer.clone()), "0");
+    let removal = AccessRule { agent: None, sender: Some(alice.address), access: None };
+    let rule = AccessRule { access: Some(Access::Block), ..removal.clone() };
+    simulation.call_node::<AccessRule>(1, ContactsCommand::SetAccessRule(rule));
+    let poll = PollRequest { wait_ms: 60_000, ..consumer };
+    let request = simulation.submit_command(1, InboxCommand::Poll(poll));
+    simulation.run_for(4 * SETTLE_TIME);
+    assert!(!simulation.is_request_finished(request));
+
+    simulation.call_node::<AccessRule>(1, ContactsCommand::SetAccessRule(removal));
+    simulation.run_for(SETTLE_TIME);
+    assert!(simulation.is_request_finished(request), "bug 24.4: the poll still waits");
+    let response = PollResponse::try_from(simulation.wait_for_reply(request).unwrap()).unwrap();
+    assert_eq!(response.messages.len(), 1);
+}
