@@ -17,7 +17,13 @@ The rotation revokes the key of the receipt in the sender's mailbox. The fix of 
 
 ## Fix
 
-None was attempted. The recipient would have to seal the receipts of unexpired messages again at each rotation.
+None is in the code. Commit `72717209` seals the receipts of unexpired deliveries again at each rotation, and makes the rotation's reply and a graceful
+stop wait for that. No hub tells a node whether a receipt has arrived, so it repeats up to 4,096. The test below passed with it.
+
+It was withdrawn, because three scripts in `counterexamples.rs` then no longer failed without their rules: `RecordHoldsFence`,
+`LogAdoptedInRecoveryCommit` and `DetachedRotationIsRecovery`. Probably the repeated receipts advance the state version, which exposes those restores
+by itself. Either such a receipt must advance no version, or the scripts need a recipient without unexpired records.
+The same build, which had five other fixes too, raised a false `restored` alert in seed 1463. That was not traced.
 
 ## Tests
 
