@@ -25,14 +25,8 @@ nor consume until then. The default token, and the time before any hub has named
 
 ## Tests
 
-`tests/regressions/test_restored_nodes.py`: `test_directory_from_before_a_move_revives_no_token`.
+`tests/regressions/test_restored_nodes.py`: `test_directory_from_before_a_move_revives_no_token`. It was rewritten with the second fix, and an independent model found it as strict.
 
 ## Cost
 
 Valid named tokens get `unavailable` for the restricted calls for that long too.
-
-## Remaining
-
-Until the node has joined the new hub, a token that was revoked after the move can still send and consume for agents that did
-not move, and keeps all its rights if it is the default token, the rollback was in place, or no login showed the move within 30
-s.

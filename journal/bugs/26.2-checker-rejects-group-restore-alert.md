@@ -18,7 +18,7 @@ The checker ended the restore at the first catch-up.
 
 ## Fix
 
-For this alert only, a restore also lasts from the hub's `hub_restored` to its next catch-up. No promise's exemption changed.
+For this alert and for the wait for `--lost-rotations` (24.2), a restore also lasts from the hub's `hub_restored` to its next catch-up. No promise's exemption changed.
 
 ## Tests
 

@@ -5,6 +5,8 @@ import re
 import time
 from pathlib import Path
 
+import pytest
+
 from harness.checks import assert_promise, wait_until
 from harness.slow_disk import delay_syncs
 from harness.volume import Volume
@@ -40,24 +42,28 @@ def fill_to_reserve(node, volume):
     )
 
 
-def test_full_inbox_drains_after_the_senders_rotation(cluster):
+@pytest.mark.parametrize("refused_texts", [[], ["refused"]])
+def test_full_inbox_drains_after_the_senders_rotation(cluster, refused_texts):
     sender, recipient, address = start_pair(cluster)
     volume = Volume(recipient, 256)
     for _ in range(MESSAGE_COUNT):
         sender.send_message("alice", address, TEXT)
     fill_to_reserve(recipient, volume)
-    sender.send_message("alice", address, "refused")
+    for text in refused_texts:
+        sender.send_message("alice", address, text)
     sender.call_api("/v1/agents/alice/rotations", {})
     time.sleep(2)
-    messages = []
+    expected_sizes = [len(text) for text in [TEXT] * MESSAGE_COUNT + refused_texts]
+    messages = recipient.receive_messages(15_000)
+    assert_promise(messages, "no accepted message is offered")
 
     def receive_all_messages():
         messages.extend(recipient.receive_messages())
-        return len(messages) > MESSAGE_COUNT
+        return len(messages) >= len(expected_sizes)
 
     wait_until(receive_all_messages, "the inbox drains", 120, is_required=False)
     sizes = [len(message["payload"]["text"]) for message in messages]
-    assert_promise(sizes == [len(TEXT)] * MESSAGE_COUNT + [len("refused")], sizes)
+    assert_promise(sizes == expected_sizes, sizes)
     assert {message["notice"]["tip"]["sequence_number"] for message in messages} == {1}
 
 

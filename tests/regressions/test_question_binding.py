@@ -208,7 +208,8 @@ def test_resumed_worker_skips_the_answer_to_another_attempt(cluster, has_second_
         time.sleep(5)
     first.process.send_signal(signal.SIGCONT)
     result = wait_until(answer_question, "the result", 20, False)
-    # Bug 16.6 is the absence of a result.
+    # Bug 16.6 is the absence of a result after a second worker.
+    assert result or has_second_worker, node.get_task("alice", task)
     text = result and result["payload"]["text"]
     assert_promise(text in (None, "answer to first,answer to second"), text)
 

@@ -135,7 +135,12 @@ impl Index<'_> {
             let (start, sender_faults) = (opened - self.clock_error, get_faults(sent.sender));
             let is_retried_after_restore = sender_faults.has_rollback(-NEVER, end)
                 && sender_faults.not_running.overlaps(sent.called, sent.time);
+            let is_before_recovery = |agent: u32| {
+                get_faults(agent).has_rollback(-NEVER, end)
+                    && self.has_recovered_since(agent, start)
+            };
             (agents.into_iter().find_map(|agent| self.find_interruption(agent, start, end)))
+                .or(agents.into_iter().any(is_before_recovery).then_some("node_restore"))
                 .or(is_retried_after_restore.then_some("retry_after_restore"))
         } else if reason == Some(FailureReason::OutcomeUnknown) {
             self.find_interruption(sent.recipient, sent.called - self.clock_error, end)
@@ -150,9 +155,7 @@ impl Index<'_> {
     fn find_interruption(&self, agent: u32, start: Time, end: Time) -> Option<&'static str> {
         let node = self.topology.find_node(agent);
         let faults = self.faults.get_node(node);
-        if faults.has_rollback(start, end)
-            || faults.has_rollback(-NEVER, end) && self.has_recovered_since(agent, start)
-        {
+        if faults.has_rollback(start, end) {
             Some("node_restore")
         } else if self.may_have_rotated_detached(agent, start, end) {
             Some("detached_emergency_rotation")

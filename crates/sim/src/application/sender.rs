@@ -143,10 +143,12 @@ impl Sender {
         }
         for batch in self.unwatched.chunks(MAX_BATCH_LENGTH) {
             let keys = (batch.iter().map(|index| messages.get_message(*index))).map(|message| {
+                // Only the messages that share an id need their `send_id`.
+                let is_shared = messages.indexes[&(message.sender.id, message.id)].len() > 1;
                 MessageKey {
                     agent: message.sender.name.clone(),
                     id: message.id,
-                    send_id: message.send_id,
+                    send_id: message.send_id.filter(|_| is_shared),
                 }
             });
             let until = WaitCondition::AnyFinal;

@@ -168,6 +168,7 @@ impl CauseCheck {
             }),
             Duplicitous => message.any_agent(|agent| model.may_be_forked(agent)),
             Retired => message.any_agent(|agent| model.is_retiring(agent)),
+            Blocked | Rejected | TooManyAttempts if message.recipient.is_none() => false,
             Blocked => any_direction(&|sender, recipient| {
                 self.blocked_pairs.contains(&(sender, recipient))
             }),

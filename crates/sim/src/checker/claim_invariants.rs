@@ -98,7 +98,9 @@ impl Check<'_> for ClaimInvariants {
                     is_ordered(other, fence)
                         || !(model.apply_exemption(
                             Exemption::EpochLostByAllSigners,
-                            other > epoch && model.has_quorum_restore_since(agent, index),
+                            other > epoch
+                                && model.clocks.has_offset()
+                                && model.has_quorum_restore_since(agent, index),
                         ) || model.apply_exemption(
                             Exemption::UnnoticedRestoreAtAttach,
                             model.is_unprotected_since(agent, index),

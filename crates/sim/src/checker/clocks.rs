@@ -16,6 +16,11 @@ impl ClockModel {
         self.steps.entry(host).or_default().push((index, offset_ms));
     }
 
+    /// Whether any host has had a nonzero `offset_ms`.
+    pub fn has_offset(&self) -> bool {
+        self.steps.values().flatten().any(|&(_, offset_ms)| offset_ms != 0)
+    }
+
     /// Returns the largest difference among the true time and the clocks of `hosts` since `index`.
     pub fn compute_error(&self, hosts: impl IntoIterator<Item = Host>, index: usize) -> Duration {
         let (mut min_ms, mut max_ms) = (0_i64, 0_i64);

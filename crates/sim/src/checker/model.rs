@@ -50,6 +50,8 @@ pub(crate) struct HostModel {
     pub start_index: usize,
     pub start_count: usize,
     pub restore_index: usize,
+    /// The latest `hub_restored` alert.
+    restore_alert_index: usize,
     /// The latest backup from which a clone was made.
     cloned_backup_index: usize,
     pub started_at: Instant,
@@ -59,6 +61,8 @@ pub(crate) struct HostModel {
     stopped_at: Instant,
     /// The end of the latest downtime of over `max_clock_skew`.
     long_downtime_end: Option<Instant>,
+    /// The first attach after `long_downtime_end`. A hub has sent its time by then.
+    downtime_confirmed_at: Option<Instant>,
     /// When a consumer last died or stopped polling.
     pub consumer_stop_index: usize,
     pub has_redelivery: bool,
@@ -167,7 +171,7 @@ impl<'a> Model<'a> {
                 .is_some_and(|end| host.stopped_at <= end + DOWNTIME_CONFIRMATION_TIMEOUT);
             if is_unconfirmed || time.duration_since(host.stopped_at) > self.settings.max_clock_skew
             {
-                host.long_downtime_end = Some(time);
+                (host.long_downtime_end, host.downtime_confirmed_at) = (Some(time), None);
             }
         }
         match *observation {
@@ -252,7 +256,11 @@ impl<'a> Model<'a> {
                 alert: Alert { kind: AlertKind::HubRestored, .. },
             } => {
                 self.log.apply_restore_alert(self.get_hub_id(hub), index);
-                self.suspect_member(self.get_hub_id(hub));
+                // Only the first alert after a restore is its detection.
+                let host = self.hosts.entry(Host::Hub(hub)).or_default();
+                if std::mem::replace(&mut host.restore_alert_index, index) < host.restore_index {
+                    self.suspect_member(self.get_hub_id(hub));
+                }
             }
             Observation::Alert { host: Host::Hub(hub), ref alert }
                 if is_group_restore_alert(alert) =>
@@ -288,6 +296,8 @@ impl<'a> Model<'a> {
                 self.agents.entry(agent).or_default().home_hubs.entry(hub).or_insert(index);
             }
             Observation::Attached { hub, home, node, agent, sequence_number, fence } => {
+                let host = self.hosts.entry(Host::Node(node)).or_default();
+                host.downtime_confirmed_at.get_or_insert(time);
                 let signer = self.get_hub_id(hub);
                 let model = self.agents.entry(agent).or_default();
                 model.home_hubs.insert(home, index);
@@ -321,8 +331,10 @@ impl<'a> Model<'a> {
 
     /// Whether `node` may, until just before `now`, have waited for a hub to confirm its downtime.
     pub(super) fn has_unconfirmed_downtime(&self, node: usize, now: Instant) -> bool {
-        let end = self.get_host(Host::Node(node)).long_downtime_end;
+        let host = self.get_host(Host::Node(node));
+        let end = host.long_downtime_end;
         end.is_some_and(|end| now <= end + DOWNTIME_CONFIRMATION_TIMEOUT + OUTCOME_BOUND)
+            && host.downtime_confirmed_at.is_none_or(|time| now <= time + OUTCOME_BOUND)
     }
 
     /// Whether `task` may be open at `node` at `now`, by the timeout that its requester asked for.
@@ -575,8 +587,9 @@ impl<'a> Model<'a> {
                 group.cosigners.iter().filter(|hub| model.suspected_members.contains(hub));
             let has_home = model.suspected_members.contains(&group.home);
             let count = cosigners.count();
+            // The restore of a single hub is no group restore, even if it is the only cosigner.
             model.has_suspected_quorum |=
-                count >= group.threshold() || (has_home && count >= group.read_quorum());
+                count >= group.threshold().max(2) || (has_home && count >= group.read_quorum());
         }
     }
 

@@ -89,9 +89,13 @@ impl TaskCheck {
             model.is_unprotected_since(worker, request.creation_index)
                 && model.has_diverged_since(worker, request.creation_index)
         });
+        let host = model.get_host(Host::Node(node));
+        let is_redelivery = received.redelivered
+            && host.has_redelivery
+            && host.consumer_stop_index > request.creation_index;
         ensure!(
             previous <= message
-                || received.redelivered
+                || is_redelivery
                 || model.apply_exemption(Exemption::UnnoticedRestoreOfTask, is_unfenced)
                 || model.apply_exemption(
                     Exemption::OrderAcrossOutboxes,

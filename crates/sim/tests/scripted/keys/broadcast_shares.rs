@@ -236,25 +236,31 @@ fn wait_for_evidence_in_group(simulation: &mut Simulation, agent: &Agent) {
 }
 
 /// Uses up the shares for evidence of `node` and its invitation, at each member of the group.
-fn flood_forks(simulation: &mut Simulation, node: usize) {
+fn flood_forks(simulation: &mut Simulation, node: usize) -> Vec<Agent> {
     let agents =
         Vec::from_iter((0..19).map(|index| simulation.create_agent(node, &format!("fork{index}"))));
     agents.iter().for_each(|agent| fork_agent(simulation, agent));
     wait_for_evidence_in_group(simulation, &agents[18]);
+    agents
 }
 
 #[test]
 fn invitation_that_forks_its_agents_displaces_no_other_evidence() {
     let (mut simulation, alice, _) = start_with_small_quota();
     let excess = invite_agent(&mut simulation, ALICE_HUB);
-    flood_forks(&mut simulation, excess.node);
+    let agents = flood_forks(&mut simulation, excess.node);
 
     fork_agent(&mut simulation, &excess);
     fork_agent(&mut simulation, &alice);
 
     assert!(has_evidence(&mut simulation, alice.id));
     wait_for_evidence_in_group(&mut simulation, &excess);
+    simulation.run_for(SECOND);
     assert!(!has_evidence(&mut simulation, excess.id));
+    let published_count =
+        agents.iter().filter(|agent| has_evidence(&mut simulation, agent.id)).count();
+    // Fewer than 10 from the shares, and one from the reserve of each of the 6 members.
+    assert!(published_count < 10 + 6, "published_count={published_count} of 19 forks");
 }
 
 #[test]
