@@ -16,19 +16,22 @@ The fix of 6.4 treated the reply queue of any other process as abandoned after 2
 
 ## Fix
 
-A queue's name identifies its server. Another server takes a reply only if it has waited for a lease, 15 s, or since before that
-server started.
+A queue's name identifies its server. A call keeps a poll of its queue open, which claims nothing, outlasts a pause, and ends with the
+process. Another server takes a reply only if it has waited 50 s, which no call does, or if it arrived before that server started and
+its queue has no consumer.
 
 ## Tests
 
-In `clients/conformance/test_mcp_faults.py`: `test_read_does_not_take_the_reply_of_a_paused_server`.
-`tests/regressions/test_gateway_liveness.py` shows what remains.
+In `clients/conformance/test_mcp_faults.py`: `test_read_does_not_take_the_reply_of_a_paused_server`. In
+`tests/regressions/test_gateway_liveness.py`: `test_read_does_not_take_the_reply_of_a_server_in_a_long_pause` and
+`test_new_server_does_not_take_the_reply_of_a_paused_server`, whose case with a node restart is the expected failure.
 
 ## Cost
 
-A late reply to another run's call appears up to 15 s after its arrival.
+One more open poll per `send_request`. A late reply to another running server's call appears 50 s after its arrival.
 
 ## Remaining
 
-If an MCP server is paused or cut off when its reply arrives, another server of the agent can show that reply in `read_inbox`
-after 15 s, or at once if it starts in that time, and `send_request` then times out.
+A server that starts while another one has lost its connection to the node can show that one's reply in `read_inbox`, and
+`send_request` then times out. The new server cannot distinguish this from a restart of the only server, whose late reply it shows at
+once. Waiting 50 s in both cases would close the gap, but the first read of each new run would miss that reply.

@@ -9,7 +9,7 @@ import pytest
 from a2a_deployment import Deployment, build_message, stop_process
 from federation import reserve_port, run_node_pair
 from harness.checks import assert_promise, wait_until
-from test_mcp_faults import Peer, run_server
+from test_mcp_faults import Peer, run_server, wait_for_arrivals
 
 
 @pytest.mark.known_bug("6.9")
@@ -29,7 +29,6 @@ def test_killed_connector_frees_its_slot_for_one_at_another_address():
         assert_promise(call.done(), "the call still waits for a slot")
 
 
-@pytest.mark.known_bug("16.4")
 def test_read_does_not_take_the_reply_of_a_server_in_a_long_pause():
     with run_node_pair() as nodes:
         peer = Peer(*nodes)
@@ -45,3 +44,30 @@ def test_read_does_not_take_the_reply_of_a_server_in_a_long_pause():
             finally:
                 first.process.kill()
     assert_promise(texts == [], texts)
+
+
+@pytest.mark.parametrize(
+    "restarts_node", [False, pytest.param(True, marks=pytest.mark.known_bug("16.4"))]
+)
+def test_new_server_does_not_take_the_reply_of_a_paused_server(restarts_node):
+    with run_node_pair() as nodes:
+        peer = Peer(*nodes)
+        with run_server(nodes[0]) as first:
+            call_id = first.start_call("send_request", to=peer.address, text="", wait_seconds=50)
+            request = peer.receive_message()
+            first.process.send_signal(signal.SIGSTOP)
+            try:
+                time.sleep(3.5)
+                if restarts_node:
+                    nodes[0].kill()
+                    nodes[0].start()
+                peer.send_text("reply", request)
+                wait_for_arrivals(nodes[0], 1)
+                with run_server(nodes[0]) as second:
+                    texts = second.read_texts(wait_seconds=5)
+            except BaseException:
+                first.process.kill()
+                raise
+            first.process.send_signal(signal.SIGCONT)
+            assert_promise(texts == [], texts)
+            assert first.wait_for_result(call_id)["untrusted_content"] == "reply"

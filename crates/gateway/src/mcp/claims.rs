@@ -18,7 +18,7 @@ use zoweave_client::{Agent, Client, Error, Result, generate_name, retry_call, to
 
 use crate::CLOSE_TIMEOUT;
 
-pub(super) const LEASE: Duration = Duration::from_secs(15);
+const LEASE: Duration = Duration::from_secs(15);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -84,6 +84,22 @@ impl Claimer {
             receiver.await.unwrap_or(Err(Error::Closed))
         };
         tokio::time::timeout_at(deadline, claim).await.unwrap_or(Ok(Vec::new()))
+    }
+
+    /// Keeps a poll of `queue` open until `deadline`, and claims nothing. The node counts it as a
+    /// consumer while this process is paused, and no longer once the process has exited.
+    pub async fn subscribe_to_queue(&self, queue: Name, deadline: Instant) {
+        let request = PollRequest {
+            agents: Some(vec![self.agent.name().clone()]),
+            queue: Some(queue),
+            max_in_flight: 0,
+            ..PollRequest::new(generate_name())
+        };
+        while let Some(wait) = deadline.checked_duration_since(Instant::now()) {
+            let request = PollRequest { wait_ms: to_milliseconds(wait), ..request.clone() };
+            let _ = self.agent.client().poll_inbox(&request).await;
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
     }
 
     /// Waits until each claim is settled.

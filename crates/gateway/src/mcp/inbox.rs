@@ -11,6 +11,7 @@ use futures_util::stream::FuturesUnordered;
 use rmcp::model::RequestId;
 use serde_json::Value;
 use tokio::sync::Notify;
+use tokio::task::JoinSet;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use zoweave_client::types::{
@@ -19,9 +20,9 @@ use zoweave_client::types::{
 use zoweave_client::{Agent, Error, Result, generate_name, to_milliseconds};
 use zoweave_types::collections::Cache;
 
-use super::claims::{Claim, Claimer, LEASE};
+use super::claims::{Claim, Claimer};
 use super::content::{describe_message, is_last_part};
-use super::tool::CallContext;
+use super::tool::{CallContext, MAX_WAIT_SECONDS};
 
 /// `read_inbox` claims nothing while the model holds this many messages.
 const MAX_UNACKNOWLEDGED_COUNT: usize = 50;
@@ -31,6 +32,7 @@ const RECENT_MESSAGE_COUNT: usize = 64;
 const HANDLE_LENGTH: usize = 12;
 /// Each request has a queue of its own, in which a late reply waits for a read of any run.
 const REPLY_QUEUE_PREFIX: &str = "mcp-reply-";
+const MAX_CALL_DURATION: Duration = Duration::from_secs(MAX_WAIT_SECONDS as u64);
 /// How often a read looks for late replies.
 const LATE_REPLY_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a read waits for a listed reply, which another server may have taken.
@@ -101,6 +103,8 @@ enum Kind {
 pub(super) struct AwaitedQueue<'a> {
     pub name: Name,
     inbox: &'a Inbox,
+    /// Shows the agent's other servers that the call continues.
+    _subscription: JoinSet<()>,
 }
 
 impl Inbox {
@@ -177,11 +181,14 @@ impl Inbox {
         }
     }
 
-    pub fn create_reply_queue(&self) -> AwaitedQueue<'_> {
+    pub fn create_reply_queue(self: &Arc<Self>) -> AwaitedQueue<'_> {
         let name = format!("{}{}", self.own_queue_prefix, generate_name());
         let name: Name = name.parse().expect("the prefix and 32 digits are a valid name");
         self.lock_messages().awaited_queues.insert(name.clone());
-        AwaitedQueue { name, inbox: self }
+        let (inbox, queue, deadline) =
+            (self.clone(), name.clone(), Instant::now() + MAX_CALL_DURATION);
+        let subscription = async move { inbox.claimer.subscribe_to_queue(queue, deadline).await };
+        AwaitedQueue { name, inbox: self, _subscription: JoinSet::from_iter([subscription]) }
     }
 
     /// Returns the description of the reply of `recipient` to the message `request_id`.
@@ -376,16 +383,17 @@ impl Inbox {
     }
 
     /// Lists the queues with a reply to a request that was cancelled or timed out. The call of
-    /// another server counts as ended once it has left its reply unclaimed for [`LEASE`], or since
-    /// before this server started.
+    /// another server counts as ended once it has left its reply unclaimed for [`MAX_CALL_DURATION`],
+    /// or since before this server started if it no longer subscribes to the queue.
     async fn list_late_reply_queues(&self, limit: usize) -> Result<Vec<Name>> {
         let mut queues = self.agent.list_queues().await?;
-        let min_foreign_age_ms = to_milliseconds(LEASE.min(self.started_at.elapsed()));
+        let uptime_ms = to_milliseconds(self.started_at.elapsed());
         queues.retain(|info| {
             let is_abandoned = |name: &Name| {
                 name.starts_with(REPLY_QUEUE_PREFIX)
                     && (name.starts_with(&self.own_queue_prefix)
-                        || info.oldest_age_ms >= min_foreign_age_ms)
+                        || info.oldest_age_ms >= to_milliseconds(MAX_CALL_DURATION)
+                        || (info.oldest_age_ms >= uptime_ms && info.consumer_count == 0))
                     && !self.lock_messages().awaited_queues.contains(name)
             };
             info.oldest_age_ms >= to_milliseconds(LATE_REPLY_INTERVAL)

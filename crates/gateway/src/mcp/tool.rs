@@ -14,7 +14,7 @@ use zoweave_client::Error;
 use zoweave_client::types::{ApiError, Headers, Payload};
 
 /// Below the 60 seconds after which common MCP clients give up on a call.
-const MAX_WAIT_SECONDS: u32 = 50;
+pub(super) const MAX_WAIT_SECONDS: u32 = 50;
 
 pub(super) type CallContext = RequestContext<RoleServer>;
 pub(super) type ToolResult<T = CallToolResult> = Result<T, ToolError>;
