@@ -17,8 +17,10 @@ def send_update(node, name, task, text, **options):
     return wait_until(try_update, f"the confirmation of the update {text}", 120)
 
 
-@pytest.mark.known_bug("5.15")
-def test_task_of_a_fast_requester_does_not_start_after_its_timeout(cluster):
+@pytest.mark.parametrize(
+    "stops_worker", [False, pytest.param(True, marks=pytest.mark.known_bug("5.15"))]
+)
+def test_task_of_a_fast_requester_does_not_start_after_its_timeout(cluster, stops_worker):
     hub = cluster.start_hubs(2)[0]
     requester = cluster.start_node("requester", hub, clock_offset_file="clock-offset")
     worker = cluster.start_node("worker", hub)
@@ -29,12 +31,16 @@ def test_task_of_a_fast_requester_does_not_start_after_its_timeout(cluster):
     task = requester.open_task("alice", address, "request", timeout_ms=5000)
     wait_until(lambda: worker.call_api("/v1/inbox/queues")["items"], "the request", 5, False)
     requester.kill()
+    if stops_worker:
+        worker.kill()
     time.sleep(8)
+    if stops_worker:
+        worker.start()
 
-    messages = worker.poll_inbox()["messages"]
+    messages = worker.poll_inbox(wait_ms=5000)["messages"]
 
     states = [message["task"]["state"] for message in messages]
-    assert_promise("submitted" not in states, worker.get_task("bob", task))
+    assert_promise("submitted" not in states, (task, messages))
 
 
 @pytest.mark.parametrize(

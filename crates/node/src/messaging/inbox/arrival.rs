@@ -201,6 +201,7 @@ impl Inbox {
             body_number: self.next_body_number,
             send,
             release_count: 0,
+            arrival_run_time: Some(services.expiry_time().run_time),
             copy,
             state: State::Queued,
             position: None,

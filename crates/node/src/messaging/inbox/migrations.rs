@@ -250,6 +250,7 @@ impl From<Format2Message> for InboxMessage {
             body_number: old.body_number,
             send: RecordedSend::new(None, old.copy.expires_at),
             release_count: 0,
+            arrival_run_time: None,
             copy: old.copy,
             state: old.state,
             position: old.position,

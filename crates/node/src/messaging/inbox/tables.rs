@@ -99,6 +99,8 @@ pub(super) struct InboxMessage {
     pub send: RecordedSend,
     /// How many releases of its claims have been reported to the session log.
     pub release_count: u8,
+    /// The run time at which its first copy arrived. Absent if version 0.1 or 0.2 accepted it.
+    pub arrival_run_time: Option<Timestamp>,
     pub copy: AcceptedCopy,
     pub state: State,
     /// Orders a consumer's claims. It is assigned at the first claim.

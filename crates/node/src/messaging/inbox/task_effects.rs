@@ -51,9 +51,15 @@ impl Inbox {
         match part {
             _ if message.task_context.is_some() => {}
             TaskPart::Request { deadline, requester_sequence_number, .. } => {
-                // The requester's clock may have been ahead, but its timeout has started by now.
-                let timeout = (message.send.latest)
-                    .map(|send| Duration::from_millis(send.lifetime_ms).min(MAX_MESSAGE_TTL));
+                // The requester's clock may have been ahead, but its timeout had started by the arrival.
+                let run_time = services.expiry_time().run_time;
+                let run_time_deadline = message.send.latest.map(|send| {
+                    message.arrival_run_time.unwrap_or(run_time)
+                        + Duration::from_millis(send.lifetime_ms).min(MAX_MESSAGE_TTL)
+                });
+                if run_time_deadline.is_some_and(|deadline| deadline <= run_time) {
+                    return Err(FailureReason::Expired);
+                }
                 let agent_name = services.get_agent_name(key.agent);
                 let task = Task {
                     agent_name: agent_name.ok_or(FailureReason::UnknownRecipient)?,
@@ -68,8 +74,7 @@ impl Inbox {
                     queue: message.copy.queue.clone(),
                     last_message: None,
                     superseded_questions: Vec::new(),
-                    run_time_deadline: timeout
-                        .map(|timeout| services.expiry_time().run_time + timeout),
+                    run_time_deadline,
                 };
                 let stream = key.to_task_stream(part);
                 let requested_at = message.send.latest.map(|send| send.accepted_at);
