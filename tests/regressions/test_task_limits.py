@@ -44,9 +44,15 @@ def test_task_of_a_fast_requester_does_not_start_after_its_timeout(cluster, stop
 
 
 @pytest.mark.parametrize(
-    "has_attempt", [True, pytest.param(False, marks=pytest.mark.known_bug("11.8"))]
+    ("has_attempt", "state"),
+    [
+        (True, "failed"),
+        (True, "completed"),
+        (False, "failed"),
+        pytest.param(False, "completed", marks=pytest.mark.known_bug("11.8")),
+    ],
 )
-def test_former_worker_cannot_end_a_redelivered_task(cluster, has_attempt):
+def test_former_worker_cannot_end_a_redelivered_task(cluster, has_attempt, state):
     node = cluster.start_node("node", cluster.start_hubs(2)[0])
     node.create_agent("alice")
     task = node.open_task("alice", node.create_agent("bob")["address"], "request")
@@ -54,9 +60,9 @@ def test_former_worker_cannot_end_a_redelivered_task(cluster, has_attempt):
     assert node.poll_inbox("second", 60_000, redeliver=True, lease_ms=600_000)["messages"]
 
     options = {"attempt": first["attempt"]} if has_attempt else {}
-    _, response = node.update_task("bob", task, "stale", state="failed", **options)
+    _, response = node.update_task("bob", task, "stale", state=state, **options)
 
-    assert_promise(node.get_task("bob", task)["state"] != "failed", response)
+    assert_promise(node.get_task("bob", task)["state"] != state, response)
     assert response["error"]["code"] == "task_ended"
 
 

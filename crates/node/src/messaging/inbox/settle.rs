@@ -18,7 +18,7 @@ use super::tables::{FINISHED, InboxKey, InboxMessage, State};
 use super::{Inbox, queue_outcome};
 use crate::identity::Agent;
 use crate::messaging::services::Services;
-use crate::messaging::tasks::record_attempt;
+use crate::messaging::tasks::{has_refused_failure, record_attempt};
 
 /// How long a call waits for the hub. It covers a rotation or a quick restart of the hub.
 pub(super) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -294,7 +294,15 @@ impl Inbox {
             consumer.record_settlement(position, services.now().monotonic);
         }
         self.overdue_settlements.remove_message(key);
+        let has_failed = message.task_context.is_some_and(|task| {
+            !message.is_task_update()
+                && services.tasks.get_open_role((key.agent, task.id)).is_some()
+                && has_refused_failure(services.store(), (key.agent, task.id))
+        });
         match settlement {
+            Settlement::Acknowledge if has_failed => {
+                self.move_to_dead_letters(services, key, message, FailureReason::Rejected)
+            }
             Settlement::Acknowledge => self.acknowledge_message(services, key, message),
             Settlement::Release => {
                 self.return_to_stream(services, key, &mut message, State::Queued)

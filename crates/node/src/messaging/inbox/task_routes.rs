@@ -17,7 +17,7 @@ use super::Inbox;
 use super::claims::try_charge_claim;
 use super::tables::{InboxKey, InboxMessage, Lease, State, TASK_OWNERS, TaskOwner, TaskStream};
 use crate::messaging::services::Services;
-use crate::messaging::tasks::record_attempt;
+use crate::messaging::tasks::{record_attempt, record_request_end};
 
 /// A cancellation is its task's last message, and counts even while earlier ones are missing.
 const CANCELLATION_ORDINAL: u64 = u64::MAX;
@@ -265,6 +265,9 @@ impl Inbox {
     ) {
         let Some(part) = message.copy.task else { return };
         let stream = key.to_task_stream(part);
+        if !part.is_update() && message.failed_attempt_count > 0 {
+            record_request_end(services.store_mut(), stream.key());
+        }
         self.release_ended_task(services, stream);
         match self.task_routes.owners.get(&stream).filter(|_| !part.is_update()) {
             Some(Some(owner)) => {

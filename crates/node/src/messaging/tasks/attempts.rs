@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use zoweave_client::types::{ApiError, ErrorCode};
-use zoweave_protocol::Name;
+use zoweave_client::types::{ApiError, ErrorCode, UpdateTaskRequest};
+use zoweave_protocol::{Name, TaskState};
 use zoweave_runtime::{Store, Table};
 
 use super::TaskKey;
@@ -11,16 +11,34 @@ use crate::table_ids;
 
 /// The consumer of each attempt at a redelivered task. It outlasts the request's acknowledgement.
 const ATTEMPTS: Table<TaskKey, BTreeMap<u32, Name>> = Table::new(table_ids::TASK_ATTEMPTS);
+/// Has a row while a second consumer has not acknowledged the request. The value is whether a
+/// failure without `attempt` was refused, which that consumer may have sent.
+const UNATTRIBUTED_FAILURES: Table<TaskKey, bool> =
+    Table::new(table_ids::TASK_UNATTRIBUTED_FAILURES);
 
 pub fn record_attempt(store: &mut Store, key: TaskKey, attempt: u32, consumer: &Name) {
     let mut consumers = store.get(&ATTEMPTS, &key).unwrap_or_default();
     consumers.insert(attempt, consumer.clone());
     store.put(&ATTEMPTS, &key, &consumers);
+    if consumers.values().any(|other| other != consumer) {
+        store.put(&UNATTRIBUTED_FAILURES, &key, &false);
+    }
+}
+
+pub fn has_refused_failure(store: &Store, key: TaskKey) -> bool {
+    store.get(&UNATTRIBUTED_FAILURES, &key) == Some(true)
+}
+
+pub fn record_request_end(store: &mut Store, key: TaskKey) {
+    if store.contains(&UNATTRIBUTED_FAILURES, &key) {
+        store.delete(&UNATTRIBUTED_FAILURES, &key);
+    }
 }
 
 pub(super) fn delete_attempts(store: &mut Store, key: TaskKey) {
     if store.contains(&ATTEMPTS, &key) {
         store.delete(&ATTEMPTS, &key);
+        record_request_end(store, key);
     }
 }
 
@@ -36,6 +54,30 @@ pub(super) fn check_attempt(
     {
         let message =
             format!("task {} was redelivered to another consumer after attempt {attempt}", key.1);
+        return Err(ApiError::new(ErrorCode::TaskEnded, message));
+    }
+    Ok(())
+}
+
+/// A failure without `attempt` may come from a former worker, so it must not end the task of the
+/// present one. If that one sent it, its acknowledgement of the request fails the task.
+pub(super) fn check_failure_origin(
+    store: &mut Store,
+    key: TaskKey,
+    request: &UpdateTaskRequest,
+) -> Result<(), ApiError> {
+    let Some(was_refused) = store.get(&UNATTRIBUTED_FAILURES, &key) else { return Ok(()) };
+    if request.attempt.is_some() {
+        if was_refused {
+            store.put(&UNATTRIBUTED_FAILURES, &key, &false);
+        }
+    } else if matches!(request.state, Some(TaskState::Failed | TaskState::Rejected)) {
+        store.put(&UNATTRIBUTED_FAILURES, &key, &true);
+        let message = format!(
+            "task {} was redelivered to another consumer, so a failure needs attempt; \
+             without it, the task fails when its present consumer settles the request",
+            key.1
+        );
         return Err(ApiError::new(ErrorCode::TaskEnded, message));
     }
     Ok(())

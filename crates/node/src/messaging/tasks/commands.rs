@@ -12,7 +12,7 @@ use zoweave_protocol::{FailureReason, Instant, Name, TaskId, TaskState};
 use zoweave_runtime::RequestId;
 use zoweave_runtime::scheduling::Waiters;
 
-use super::attempts::check_attempt;
+use super::attempts::{check_attempt, check_failure_origin};
 use super::confirmations::{check_confirmable, hold_reply, release_replies, require_confirmation};
 use super::submissions::apply_submissions;
 use super::{MAX_OPEN_TASK_COUNT, TASKS, Task, TaskKey, has_other_request, may_set_state};
@@ -237,7 +237,7 @@ pub(super) fn open_task(
 pub(super) fn update_task(
     services: &mut Services,
     outbox: &mut Outbox,
-    TaskUpdate { agent: agent_name, task: id, request }: TaskUpdate,
+    TaskUpdate { agent: agent_name, task: id, mut request }: TaskUpdate,
 ) -> Result<TaskChange, ApiError> {
     let (key, task) = find_task(services, &agent_name, id)?;
     let (agent, state) = (key.0, request.state);
@@ -261,8 +261,8 @@ pub(super) fn update_task(
         task_deadline: Some(task.deadline),
         task: Some(part),
         body: MessageBody {
-            payload: request.payload,
-            headers: request.headers,
+            payload: std::mem::take(&mut request.payload),
+            headers: std::mem::take(&mut request.headers),
             reply_to,
             ..MessageBody::default()
         },
@@ -282,6 +282,7 @@ pub(super) fn update_task(
     }
     check_attempt(services.store(), key, request.attempt)?;
     check_update(services, key, &task, state)?;
+    check_failure_origin(services.store_mut(), key, &request)?;
     let message = outbox.submit_message(services, submission)?;
     services.tasks.apply_own_update(services.context, key, part, reply_to);
     require_confirmation(services, agent);

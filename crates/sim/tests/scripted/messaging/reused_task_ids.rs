@@ -39,7 +39,7 @@ fn receive_request(simulation: &mut Simulation, queue: &str) -> ReceivedMessage 
     request
 }
 
-fn set_state(
+pub(super) fn set_state(
     simulation: &mut Simulation,
     (agent, task): (&Agent, TaskId),
     state: TaskState,

@@ -9,6 +9,7 @@ use zoweave_protocol::{TaskId, TaskState};
 use zoweave_sim::{ConsumerMode, StopKind};
 
 use super::consumers::{LEASE, create_consumer, poll_inbox, poll_payloads, settle_message};
+use super::reused_task_ids::set_state;
 use super::task_consumers::{read_task, start_with_requests, transmit_update};
 use super::tasks::{assert_task_ended, start_task, update_task};
 use super::*;
@@ -249,4 +250,30 @@ fn cancellation_behind_a_full_inbox_prevents_the_offer() {
 
     let payloads = poll_payloads(&mut simulation, &mut create_consumer("worker", 1));
     assert_ne!(payloads, "request", "bug 5.2: the canceled task is offered");
+}
+
+#[test]
+fn failure_without_attempt_ends_a_redelivered_task_only_at_its_settlement() {
+    for is_from_former_worker in [true, false] {
+        let (mut simulation, alice, bob, tasks) = start_with_requests(1);
+        let old = &mut PollRequest { redeliver: true, ..create_consumer("old", 1) };
+        poll_inbox(&mut simulation, old);
+        simulation.run_for(2 * LEASE);
+        let new = &mut create_consumer("new", 1);
+        let request = poll_inbox(&mut simulation, new).remove(0);
+
+        let result = set_state(&mut simulation, (&bob, tasks[0]), TaskState::Failed, None);
+        assert_eq!(result, Err(ErrorCode::TaskEnded));
+        if is_from_former_worker {
+            set_state(&mut simulation, (&bob, tasks[0]), TaskState::Completed, None).unwrap();
+        }
+        settle_message(&mut simulation, new, Settlement::Acknowledge, &request);
+
+        let expected = if is_from_former_worker {
+            Ok(TaskState::Completed)
+        } else {
+            Err(FailureReason::Rejected)
+        };
+        assert_task_ended(&mut simulation, &alice, tasks[0], expected);
+    }
 }
