@@ -13,6 +13,7 @@ import httpx
 import pytest
 
 from federation import EXECUTABLE, TIMEOUT, Node, wait_until
+from test_task_updates import RemoteTask, open_task, receive_request, reopen_task
 
 
 class Server:
@@ -284,3 +285,29 @@ def test_no_log_level_shows_a_payload(alice_node: Node, peer: Peer) -> None:
         peer.send_text("confidential")
         assert server.read_texts() == ["confidential"]
     assert "confidential" not in (alice_node.directory / "mcp.log").read_text()
+
+
+@pytest.mark.parametrize("reads_next_request", [False, True])
+def test_late_update_does_not_complete_the_next_task_with_its_id(
+    alice_node: Node, peer: Peer, bob_node: Node, tmp_path: Path, reads_next_request: bool
+) -> None:
+    bob_node.create_agent("alice")
+    bob_node.copy_data_to(tmp_path / "backup")
+    first = open_task(bob_node, peer.alice_address, "job", idempotency_key="key", timeout_ms=15_000)
+    with run_server(alice_node) as server:
+        [request] = server.call_tool("read_inbox", wait_seconds=50)["messages"]
+        server.call_tool("acknowledge_messages", handles=[request["handle"]])
+        reopen_task(bob_node, request, peer.alice_address, tmp_path / "backup")
+        if reads_next_request:
+            [message] = server.call_tool("read_inbox", wait_seconds=50)["messages"]
+            send_id = message["request_send_id"]
+        else:
+            send_id = receive_request(alice_node)["send_id"]
+        update = {"task_id": first.id, "state": "completed"}
+        assert "request_send_id" in str(server.call_tool("update_task", **update)["error"])
+        command = ["task", "update", first.id, "late", "--state=completed", "--request-send-id"]
+        with pytest.raises(subprocess.CalledProcessError):
+            alice_node.run_command(*command, request["request_send_id"])
+        assert RemoteTask(alice_node, "alice", first.id).get_details()["state"] == "submitted"
+        result = server.call_tool("update_task", **update, request_send_id=send_id)
+        assert result["state"] == "completed"

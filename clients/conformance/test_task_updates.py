@@ -1,5 +1,6 @@
 """Each of a task's messages reaches a reader, in order, across closes, deaths and lost leases."""
 
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -292,3 +293,37 @@ def test_resumed_task_that_was_canceled_is_not_failed(
         {"may_have_been_processed": True},
         {"error": "the task ended as canceled"},
     ]
+
+
+def test_resumed_handle_does_not_update_the_next_task_with_its_id(
+    bob_node: Node, alice_node: Node, start_driver: Callable[..., Driver], tmp_path: Path
+) -> None:
+    alice_node.create_agent("alice")
+    alice_node.copy_data_to(tmp_path / "backup")
+    address = bob_node.create_agent("bob")
+    first = open_task(alice_node, address, "job", idempotency_key="key", timeout_ms=20_000)
+    request = receive_request(bob_node)
+    bob = start_driver("bob", bob_node.environment)
+    bob.start_task(address, "", task_id=first.id, pauses=True, cancel=True)
+    bob.wait_for_records("task", 1)
+    first.send_update("input")
+    bob.wait_for_records("update", 1)
+    reopen_task(alice_node, request, address, tmp_path / "backup")
+    receive_request(bob_node)
+    bob.start_command("resume")
+    bob.wait_for_records("result", 2)
+    assert RemoteTask(bob_node, "bob", first.id).get_details()["state"] == "submitted"
+
+
+def receive_request(node: Node) -> Any:
+    poll = {"consumer": "test", "wait_ms": 60_000, "own_tasks": False}
+    [request] = node.call_api("POST", "/v1/inbox", poll)["messages"]
+    node.call_api("POST", "/v1/inbox/acknowledge", {"consumer": "test", "messages": [request]})
+    return request
+
+
+def reopen_task(node: Node, request: Any, address: str, backup_directory: Path) -> None:
+    """The restore frees the key after the deadline, which otherwise takes ten minutes."""
+    wait_until(lambda: time.time() * 1000 > request["task"]["deadline"] + 1000)
+    node.restore_data_from(backup_directory)
+    assert open_task(node, address, "next", idempotency_key="key").id == request["task"]["id"]

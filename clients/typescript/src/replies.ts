@@ -111,10 +111,11 @@ export class ReplyQueue {
     this.#handleUnroutedMessages(`message/${messageId}`, callNumber);
   }
 
-  addTaskRoute({ id, deadline = 0 }: TaskJson): Route {
+  addTaskRoute({ id, deadline = 0, request_send_id }: TaskJson): Route {
     // An earlier deadline belongs to an earlier task with the same idempotency key.
     this.#router.settleTask(id, "acknowledge", ({ task }) => task!.deadline < deadline);
     const route = this.#router.addRoute(id);
+    route.requestSendId = request_send_id;
     this.#handleUnroutedMessages(`task/${id}`);
     return route;
   }

@@ -28,6 +28,7 @@ interface Entry {
 
 /** The messages of a task that one handle has not read. */
 export class Route {
+  requestSendId?: string;
   entries: Entry[] = [];
   /** Thrown once the buffer is empty. */
   error?: Error;

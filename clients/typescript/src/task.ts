@@ -139,7 +139,8 @@ export class Task {
     try {
       const timeoutMs = this.#retryDeadline - performance.now();
       const origin = this.#origin.request;
-      const update = { ...request, attempt: origin?.attempt, request_send_id: origin?.sendId };
+      const sendId = origin?.sendId ?? this.#route.requestSendId;
+      const update = { ...request, attempt: origin?.attempt, request_send_id: sendId };
       const id = await this.#sender.submitTaskUpdate(this.id, update, options, timeoutMs);
       if (isQuestion(request.state)) this.#askedIds.add(id);
     } catch (error) {

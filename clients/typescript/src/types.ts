@@ -157,6 +157,7 @@ export interface TaskJson {
   unread_count?: number;
   claimed_count?: number;
   has_owner?: boolean;
+  request_send_id?: string;
   question?: MessageJson;
   result?: MessageJson;
 }

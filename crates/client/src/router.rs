@@ -47,6 +47,7 @@ struct RouteSender {
 pub(crate) struct Route {
     pub router: Router,
     pub task_id: TaskId,
+    pub request_send_id: Option<SendId>,
     messages: mpsc::UnboundedReceiver<Buffered>,
     /// The next message, or the error that follows the last one.
     first: Option<Buffered>,
@@ -54,7 +55,7 @@ pub(crate) struct Route {
 
 impl Router {
     /// The route starts with the task's held messages.
-    pub fn add_route(&self, task_id: TaskId) -> Route {
+    pub fn add_route(&self, task_id: TaskId, request_send_id: Option<SendId>) -> Route {
         let (sender, messages) = mpsc::unbounded_channel();
         let free_bytes = Arc::new(Semaphore::new(MAX_BUFFERED_BYTES));
         let mut sender = RouteSender { messages: sender, free_bytes, is_lagging: false };
@@ -65,7 +66,7 @@ impl Router {
         if state.error.is_none() {
             state.routes.entry(task_id).or_default().push(sender);
         }
-        Route { router: self.clone(), task_id, messages, first: None }
+        Route { router: self.clone(), task_id, request_send_id, messages, first: None }
     }
 
     pub fn has_route(&self, task_id: TaskId) -> bool {

@@ -226,9 +226,12 @@ impl Dispatcher {
                 redelivers: options.redeliver,
                 is_redelivered: delivery.message.redelivered,
                 attempt: delivery.message.attempt,
-                send_id: delivery.message.send_id,
             };
-            let task = Task::new(agent.clone(), self.router.add_route(id), origin);
+            let task = Task::new(
+                agent.clone(),
+                self.router.add_route(id, Some(delivery.message.send_id)),
+                origin,
+            );
             self.task_ids.insert(id);
             self.released_task_ids.remove(&id);
             return self.waiting.push_back((delivery, Some(task)));

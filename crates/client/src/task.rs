@@ -29,21 +29,14 @@ pub struct Task(Arc<Shared>);
 /// How a handle was created.
 pub(crate) enum Origin {
     Opened,
-    Resumed {
-        consumer: Name,
-    },
-    Worker {
-        deadline: Instant,
-        redelivers: bool,
-        is_redelivered: bool,
-        attempt: u32,
-        send_id: SendId,
-    },
+    Resumed { consumer: Name },
+    Worker { deadline: Instant, redelivers: bool, is_redelivered: bool, attempt: u32 },
 }
 
 struct Shared {
     agent: Agent,
     id: TaskId,
+    request_send_id: Option<SendId>,
     origin: Origin,
     router: Router,
     reader: tokio::sync::Mutex<Reader>,
@@ -95,6 +88,7 @@ impl Task {
         Self(Arc::new(Shared {
             agent,
             id: route.task_id,
+            request_send_id: route.request_send_id,
             origin,
             router: route.router.clone(),
             reader: Reader {
@@ -140,9 +134,9 @@ impl Task {
         request.reply_to = request.reply_to.or(answered_id);
         request.is_follow_up |=
             request.reply_to.is_none() && lock_mutex(&self.0.questions).has_read_question;
+        request.request_send_id = self.0.request_send_id;
         let retry_timeout = match self.0.origin {
-            Origin::Worker { deadline, attempt, send_id, .. } => {
-                request.request_send_id = Some(send_id);
+            Origin::Worker { deadline, attempt, .. } => {
                 request.attempt = Some(attempt);
                 deadline - Instant::now()
             }

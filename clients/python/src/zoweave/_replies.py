@@ -100,6 +100,7 @@ class ReplyQueue(Router):
             lambda message: bool(message.task and message.task["deadline"] < task["deadline"]),
         )
         route = self.add_route(task["id"])
+        route.request_send_id = task.get("request_send_id")
         self._handle_unrouted_messages(("task", task["id"]))
         return route
 

@@ -31,6 +31,7 @@ class Route:
     def __init__(self, router: "Router", task_id: str, siblings: "WeakSet[Route]") -> None:
         self.router = router
         self.task_id = task_id
+        self.request_send_id: str | None = None
         self.messages: deque[tuple[Message, int]] = deque()
         self.error: BaseException | None = None
         """Raised once the buffer is empty."""

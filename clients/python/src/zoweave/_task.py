@@ -149,6 +149,7 @@ class AsyncTask:
 
     async def _submit_update(self, request: JsonObject, headers: Mapping[str, str]) -> str:
         """Returns the id of the update's message."""
+        request["request_send_id"] = self._route.request_send_id
         self._is_finishing |= request["state"] in TERMINAL_STATES
         try:
             message_id = await self._sender.submit_task_update(
@@ -196,7 +197,7 @@ class WorkerTask(AsyncTask):
         self._retry_deadline = time.monotonic() + request.compute_lifetime()
         self._is_redelivered = request.redelivered
         self._attempt = request.attempt
-        self._request_send_id = request.send_id
+        route.request_send_id = request.send_id
         self._asked_ids: set[str] = set()
         # The length of _asked_ids when this side last read an answer.
         self._answered_count = 0
@@ -209,7 +210,6 @@ class WorkerTask(AsyncTask):
 
     async def _submit_update(self, request: JsonObject, headers: Mapping[str, str]) -> str:
         request["attempt"] = self._attempt
-        request["request_send_id"] = self._request_send_id
         if request["state"] not in _QUESTION_STATES:
             return await super()._submit_update(request, headers)
         self._unconfirmed_question_count += 1

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde::Deserialize;
 use serde::de::value::{Error as NameError, StrDeserializer};
 use zoweave_client::types::{
-    MessageId, Name, OpenTaskRequest, TaskId, TaskInfo, TaskState, UpdateTaskRequest,
+    MessageId, Name, OpenTaskRequest, SendId, TaskId, TaskInfo, TaskState, UpdateTaskRequest,
 };
 use zoweave_client::{Agent, Client, Task, generate_name, to_milliseconds};
 use zoweave_runtime::process::listen_for_stop_signal;
@@ -32,6 +32,9 @@ pub enum TaskCommand {
         /// The id of the question that the update answers [default: the last one that was read]
         #[arg(long, value_name = "MESSAGE_ID")]
         reply_to: Option<MessageId>,
+        /// The `attempt` of the request. Fail if it has since been redelivered to another consumer
+        #[arg(long)]
+        attempt: Option<u32>,
         #[command(flatten)]
         key: KeyArguments,
     },
@@ -82,16 +85,20 @@ pub struct KeyArguments {
     /// An earlier command with this key may have reached the node
     #[arg(long, requires = "idempotency_key")]
     retry: bool,
+    /// The `send_id` of the task's request. Fail if a later task has the same id
+    #[arg(long, value_name = "SEND_ID")]
+    request_send_id: Option<SendId>,
 }
 
 impl TaskCommand {
     pub async fn run(self, client: Client, output: Output) -> Result<()> {
         match self {
             Self::Open(arguments) => open_task(client, output, arguments).await,
-            Self::Update { task, payload, state, reply_to, key } => {
+            Self::Update { task, payload, state, reply_to, attempt, key } => {
                 let request = UpdateTaskRequest {
                     state,
                     reply_to,
+                    attempt,
                     payload: payload.read_payload()?,
                     ..Default::default()
                 };
@@ -132,10 +139,15 @@ impl TaskArguments {
         client: &Client,
         output: Output,
         request: UpdateTaskRequest,
-        KeyArguments { idempotency_key, retry }: KeyArguments,
+        KeyArguments { idempotency_key, retry, request_send_id }: KeyArguments,
     ) -> Result<()> {
         let key = idempotency_key.unwrap_or_else(|| generate_name().to_string());
-        let request = UpdateTaskRequest { idempotency_key: Some(key.clone()), retry, ..request };
+        let request = UpdateTaskRequest {
+            idempotency_key: Some(key.clone()),
+            retry,
+            request_send_id,
+            ..request
+        };
         let agent = self.find_agent(client).await?;
         let change = client.update_task(&agent, self.id, &request).await.map_err(|error| {
             if error.may_have_been_applied() {

@@ -66,7 +66,7 @@ pub struct UpdateTaskRequest {
     /// `task_ended` if the request has since been redelivered to another consumer.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub attempt: Option<u32>,
-    /// For a worker, the `send_id` of the request. The update fails as `task_ended` if a later task
+    /// The `send_id` of the task's request. The update fails as `task_ended` if a later task
     /// has the same id, because its requester used an idempotency key again.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub request_send_id: Option<SendId>,
@@ -120,6 +120,9 @@ pub struct TaskInfo {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<FailureReason>,
     pub deadline: Timestamp,
+    /// Distinguishes the tasks that share `id`. Absent in events, and for a task of version 0.1 or 0.2.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub request_send_id: Option<SendId>,
 }
 
 /// A task, and what a process needs to continue it without having read its earlier messages.

@@ -22,6 +22,7 @@ use zoweave_types::collections::Cache;
 
 use super::claims::{Claim, Claimer};
 use super::content::{describe_message, is_last_part};
+use super::requests::KnownRequests;
 use super::tool::{CallContext, MAX_WAIT_SECONDS};
 
 /// `read_inbox` claims nothing while the model holds this many messages.
@@ -49,6 +50,7 @@ const QUESTION_CAPACITY: usize = 4096;
 pub(super) struct Inbox {
     agent: Agent,
     claimer: Claimer,
+    pub requests: KnownRequests,
     /// The prefix of the reply queues of this run.
     own_queue_prefix: String,
     started_at: Instant,
@@ -120,6 +122,7 @@ impl Inbox {
         let inbox = Arc::new(Self {
             agent: agent.clone(),
             claimer,
+            requests: KnownRequests::default(),
             own_queue_prefix,
             started_at: Instant::now(),
             stop,
@@ -422,6 +425,7 @@ impl Inbox {
         let mut messages = self.lock_messages();
         let visibility = self.build_visibility(context)?;
         messages.record_question(&claim.message);
+        self.requests.record_message(&claim.message);
         messages.unacknowledged.push(HeldMessage {
             handle: handle.clone(),
             claim,

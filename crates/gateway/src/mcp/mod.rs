@@ -9,6 +9,7 @@ mod inbox;
 mod messages;
 mod peers;
 mod rate_limit;
+mod requests;
 mod tasks;
 mod tool;
 

@@ -52,6 +52,8 @@ struct UpdateArguments {
     is_json: bool,
     /// The handle of the question that the text answers. By default, the last one that you read.
     question_handle: Option<String>,
+    /// Selects among tasks with the same task_id. By default, that of the request that you read or sent.
+    request_send_id: Option<String>,
     /// A unique string. Repeating the call with the same key sends no second update.
     idempotency_key: Option<String>,
 }
@@ -97,7 +99,9 @@ impl McpServer {
             headers: extract_trace_context(&context),
             ..OpenTaskRequest::new(to, payload)
         };
-        build_result(json!(self.agent.submit_task(request).await?.task))
+        let task = self.agent.submit_task(request).await?.task;
+        self.inbox.requests.record_change(&task);
+        build_result(json!(task))
     }
 
     /// Sends the task's peer a message, and optionally sets the state. This is how a worker reports
@@ -108,10 +112,20 @@ impl McpServer {
         Parameters(arguments): Parameters<UpdateArguments>,
         context: CallContext,
     ) -> ToolResult {
-        let UpdateArguments { task_id, state, text, is_json, question_handle, idempotency_key } =
-            arguments;
+        let UpdateArguments {
+            task_id,
+            state,
+            text,
+            is_json,
+            question_handle,
+            request_send_id,
+            idempotency_key,
+        } = arguments;
         let (id, payload) = (parse_argument("task_id", &task_id)?, parse_payload(text, is_json)?);
         let headers = extract_trace_context(&context);
+        let send_id = request_send_id.map(|text| parse_argument("request_send_id", &text));
+        let (request_send_id, attempt) =
+            self.inbox.requests.resolve_request(id, send_id.transpose()?)?;
         let read_question = self.inbox.get_read_question(id);
         let reply_to = match question_handle {
             Some(handle) => {
@@ -133,6 +147,8 @@ impl McpServer {
             payload,
             headers,
             reply_to,
+            request_send_id,
+            attempt,
             is_follow_up: reply_to.is_none() && read_question.is_some(),
             idempotency_key: Some(key.clone()),
             retry,
@@ -145,6 +161,7 @@ impl McpServer {
             change = self.agent.submit_task_update(id, request) => change?,
             error = self.wait_for_update_timeout(&key) => return Err(error.into()),
         };
+        self.inbox.requests.record_change(&change.task);
         self.inbox.record_answer(id, reply_to);
         self.inbox.acknowledge_messages(&handles);
         build_result(json!(change.task))

@@ -37,7 +37,7 @@ impl Inbox {
         let claimed_count = self.task_routes.iter_claimed(stream).count();
         let has_owner = self.task_routes.is_owned(stream);
         Ok(Box::new(TaskDetails {
-            info: task.to_info(key.1),
+            info: task.describe_task(services.store(), key),
             result,
             question,
             unread_count,

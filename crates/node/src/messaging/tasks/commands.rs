@@ -326,8 +326,8 @@ fn build_change(
     id: TaskId,
     message: Outcome,
 ) -> Result<TaskChange, ApiError> {
-    let (_, task) = find_task(services, &message.agent, id)?;
-    Ok(TaskChange { task: task.to_info(id), message })
+    let (key, task) = find_task(services, &message.agent, id)?;
+    Ok(TaskChange { task: task.describe_task(services.store(), key), message })
 }
 
 pub(super) fn find_task(
@@ -346,6 +346,6 @@ pub(super) fn find_task(
 fn list_tasks(services: &Services, query: &ListQuery) -> Result<Page<TaskInfo>, ApiError> {
     let range = services.parse_list_range(query, TaskId::MIN..=TaskId::MAX)?;
     let rows = services.store().scan(&TASKS, range, query.limit);
-    let tasks = rows.into_iter().map(|((_, id), task)| task.to_info(id));
+    let tasks = rows.into_iter().map(|(key, task)| task.describe_task(services.store(), key));
     Ok(query.collect_page(tasks, |task| format!("{}/{}", task.agent, task.id)))
 }

@@ -72,10 +72,14 @@ pub(super) struct Task {
 }
 
 impl Task {
-    pub fn to_info(&self, id: TaskId) -> TaskInfo {
+    pub fn describe_task(&self, store: &Store, key: TaskKey) -> TaskInfo {
+        TaskInfo { request_send_id: get_request_send_id(store, key), ..self.to_info(key.1) }
+    }
+
+    fn to_info(&self, id: TaskId) -> TaskInfo {
         let Self { role, peer, state, reason, deadline, .. } = *self;
         let (agent, queue) = (self.agent_name.clone(), self.queue.clone());
-        TaskInfo { agent, id, role, peer, state, queue, reason, deadline }
+        TaskInfo { agent, id, role, peer, state, queue, reason, deadline, request_send_id: None }
     }
 
     /// Returns the reason for which this node, and not an application, ended the task.

@@ -110,3 +110,22 @@ fn messages_that_expired_during_downtime_leave_their_queue() {
         simulation.call_node(1, InboxCommand::ListQueues(Default::default()));
     assert_eq!(page.items.len(), 0);
 }
+
+#[test]
+fn next_task_waits_while_the_earlier_request_is_claimed() {
+    let (mut simulation, alice, bob) = start_pair();
+    let task = open_task(&mut simulation, &alice, &bob, "old");
+    let mut consumer = create_consumer("old", 1);
+    (consumer.queue, consumer.lease_ms) = ("old".parse().ok(), 3_600_000);
+    let old = poll_inbox(&mut simulation, &mut consumer).remove(0);
+    simulation.run_for(KEY_LIFETIME);
+    assert_eq!(open_task(&mut simulation, &alice, &bob, "new"), task);
+    let mut other = create_consumer("other", 1);
+    other.queue = "new".parse().ok();
+    assert_eq!(poll_inbox(&mut simulation, &mut other), []);
+
+    assert!(set_state(&mut simulation, (&bob, task), TaskState::Completed, None).is_err());
+    settle_message(&mut simulation, &consumer, Settlement::Acknowledge, &old);
+    simulation.run_for(TIMEOUT / 2);
+    receive_request(&mut simulation, "new");
+}

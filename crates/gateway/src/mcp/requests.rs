@@ -1,0 +1,81 @@
+//! Determines the task that the model means by an id, which a later task can have too.
+
+use std::sync::{Mutex, MutexGuard};
+
+use zoweave_client::types::{ApiError, ReceivedMessage, SendId, TaskId, TaskInfo, TaskState};
+use zoweave_types::collections::Cache;
+
+/// For a task beyond this count, an update applies to the node's present task with its id.
+const REQUEST_CAPACITY: usize = 4096;
+
+/// For each task id, the last request that the model has read or sent.
+pub(super) struct KnownRequests(Mutex<Cache<TaskId, KnownRequest>>);
+
+#[derive(Clone, Copy)]
+struct KnownRequest {
+    send_id: SendId,
+    attempt: Option<u32>,
+    /// The model has been told that the task has ended.
+    has_ended: bool,
+    /// The model may still be working on an earlier task with this id.
+    is_ambiguous: bool,
+}
+
+impl Default for KnownRequests {
+    fn default() -> Self {
+        Self(Mutex::new(Cache::new(REQUEST_CAPACITY)))
+    }
+}
+
+impl KnownRequests {
+    pub fn record_message(&self, message: &ReceivedMessage) {
+        let Some(task) = message.task.filter(|task| task.state == Some(TaskState::Submitted))
+        else {
+            return;
+        };
+        let (mut requests, send_id) = (self.lock_requests(), message.send_id);
+        let is_ambiguous = requests.remove(&task.id).is_some_and(|earlier| {
+            !earlier.has_ended && (earlier.send_id != send_id || earlier.is_ambiguous)
+        });
+        let attempt = Some(message.attempt);
+        requests.insert(task.id, KnownRequest { send_id, attempt, has_ended: false, is_ambiguous });
+    }
+
+    /// Records a task that the model has opened or updated.
+    pub fn record_change(&self, task: &TaskInfo) {
+        let Some(send_id) = task.request_send_id else { return };
+        let mut requests = self.lock_requests();
+        let known = requests.remove(&task.id).filter(|known| known.send_id == send_id);
+        let request = KnownRequest {
+            send_id,
+            attempt: known.and_then(|known| known.attempt),
+            has_ended: task.state.is_terminal(),
+            is_ambiguous: known.is_some_and(|known| known.is_ambiguous),
+        };
+        requests.insert(task.id, request);
+    }
+
+    /// Returns the `request_send_id` and the `attempt` of an update.
+    pub fn resolve_request(
+        &self,
+        id: TaskId,
+        send_id: Option<SendId>,
+    ) -> Result<(Option<SendId>, Option<u32>), ApiError> {
+        match self.lock_requests().get(&id) {
+            Some(known) if send_id.is_none() && known.is_ambiguous => {
+                Err(ApiError::invalid_request(format!(
+                    "you have read several requests with task_id {id}; \
+                     pass the request_send_id of the one that this update is for"
+                )))
+            }
+            Some(known) if send_id.is_none_or(|send_id| send_id == known.send_id) => {
+                Ok((Some(known.send_id), known.attempt))
+            }
+            _ => Ok((send_id, None)),
+        }
+    }
+
+    fn lock_requests(&self) -> MutexGuard<'_, Cache<TaskId, KnownRequest>> {
+        self.0.lock().expect("the mutex is not poisoned")
+    }
+}
