@@ -1,5 +1,6 @@
 """Each of a task's messages reaches a reader, in order, across closes, deaths and lost leases."""
 
+import signal
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -327,3 +328,43 @@ def reopen_task(node: Node, request: Any, address: str, backup_directory: Path) 
     wait_until(lambda: time.time() * 1000 > request["task"]["deadline"] + 1000)
     node.restore_data_from(backup_directory)
     assert open_task(node, address, "next", idempotency_key="key").id == request["task"]["id"]
+
+
+def test_resumed_worker_starts_the_attempt_that_follows_another_worker(
+    bob: Driver, alice_node: Node, bob_node: Node, start_driver: Callable[..., Driver]
+) -> None:
+    bob.start_server(lease_ms=3000, redeliver=True)
+    task = open_task(alice_node, bob.address, "interview")
+    task.wait_for_question("first")
+    task.send_update("no")
+    task.wait_for_question("second")
+    bob.process.send_signal(signal.SIGSTOP)
+    second = start_driver("bob", bob_node.environment)
+    second.start_server(lease_ms=3000, redeliver=True)
+    task.wait_for_question("first")
+    task.send_update("no")
+    task.wait_for_question("second")
+    second.kill()
+    bob.process.send_signal(signal.SIGCONT)
+    task.wait_for_question("first")
+    wait_until(lambda: answer_question(task))
+    assert task.wait_for_result() == "no,yes"
+    assert bob.list_started_texts() == ["interview"] * 2
+
+
+def test_former_attempt_does_not_settle_the_input_of_the_next(
+    bob: Driver, alice_node: Node, bob_node: Node
+) -> None:
+    # A blocking handler occupies its slot until it returns.
+    bob.start_server(concurrency=2, lease_ms=3000, redeliver=True)
+    task = open_task(alice_node, bob.address, "collect")
+    for text in ("read", "unread"):
+        task.send_update(text)
+    wait_until(lambda: task.get_details()["state"] == "working")
+    bob.process.send_signal(signal.SIGSTOP)
+    poll = {"consumer": "test", "wait_ms": 60_000, "lease_ms": 1000, "redeliver": True}
+    assert bob_node.call_api("POST", "/v1/inbox", poll)["messages"]
+    bob.process.send_signal(signal.SIGCONT)
+    bob.wait_for_records("started", 2)
+    bob.run_command("resume")
+    assert task.wait_for_result() == "read,unread"

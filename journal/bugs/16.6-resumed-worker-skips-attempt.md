@@ -1,6 +1,6 @@
 # 16.6 A task hangs if it returns to a paused worker after another worker's attempt
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -16,18 +16,16 @@ A library skips a message that it has seen, whatever its attempt. The node's `ch
 
 ## Fix
 
-None was attempted. The node must tell a consumer that another one's attempt came between, and each library must then interrupt
-the earlier handler without settling the request, and start a new one.
+The node records runs of consecutive attempts by one consumer, and refuses the updates of all but the last run. A task's messages carry
+`restart_count`, the number of the consumer's earlier runs. It is part of their key, so a library takes the request as new, interrupts
+the earlier handler and starts another. A settlement with an earlier count is `not_claimed`, so the former handler ends no new claim.
+The same interruption separates the handlers of two tasks with one id.
 
 ## Tests
 
-`tests/regressions/test_task_attempts.py`, which is expected to fail.
+`tests/regressions/test_task_attempts.py`. In `clients/conformance/test_task_updates.py`:
+`test_resumed_worker_starts_the_attempt_that_follows_another_worker`, `test_former_attempt_does_not_settle_the_input_of_the_next`.
 
 ## Cost
 
-None.
-
-## Remaining
-
-With `redeliver`, a task hangs until its deadline if a worker pauses beyond its lease, a second worker reads the awaited answer and
-dies, and the first worker then gets the task again.
+One lookup per offer and settlement of a worker's message. An HTTP worker with `redeliver` must add `restart_count` to its keys to get the restart.

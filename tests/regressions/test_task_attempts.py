@@ -11,7 +11,6 @@ from harness.checks import assert_promise, wait_until
 from test_task_updates import answer_question, open_task
 
 
-@pytest.mark.known_bug("16.6")
 def test_resumed_worker_starts_the_attempt_that_follows_another_worker():
     with run_node_pair() as (alice_node, bob_node), ExitStack() as stack:
 

@@ -38,7 +38,7 @@ export interface ConsumerOptions {
 }
 
 export type Settlement = "acknowledge" | "release" | "reject";
-type Key = Pick<MessageJson, "agent" | "sender" | "id" | "send_id">;
+type Key = Pick<MessageJson, "agent" | "sender" | "id" | "send_id" | "restart_count">;
 
 export class Consumer {
   readonly id = generateName();
@@ -100,8 +100,9 @@ export class Consumer {
   }
 
   /** Repeats the settlement in the background until the hub has confirmed it. */
-  settleMessage({ agent, sender, id, sendId }: Message, settlement: Settlement): void {
-    this.#queueSettlement({ agent, sender, id, send_id: sendId }, settlement);
+  settleMessage({ agent, sender, id, sendId, restartCount }: Message, settlement: Settlement): void {
+    const key = { agent, sender, id, send_id: sendId, restart_count: restartCount };
+    this.#queueSettlement(key, settlement);
   }
 
   /** Waits until each settlement is confirmed, and releases the other claims. */
@@ -120,8 +121,8 @@ export class Consumer {
     }
   }
 
-  #queueSettlement({ agent, sender, id, send_id }: Key, settlement: Settlement): void {
-    if (this.#queuedKeys[settlement].push({ agent, sender, id, send_id }) > 1) return;
+  #queueSettlement(key: Key, settlement: Settlement): void {
+    if (this.#queuedKeys[settlement].push(key) > 1) return;
     const posting = this.#postSettlements(settlement).catch((error) => this.#failure.abort(error));
     this.#settling.add(posting);
     void posting.then(() => this.#settling.delete(posting));
@@ -202,5 +203,5 @@ export class Consumer {
 }
 
 function formatKey(key: Key): string {
-  return key.sender + key.id + key.send_id;
+  return key.sender + key.id + key.send_id + (key.restart_count ?? 0);
 }

@@ -116,6 +116,15 @@ export class Router {
     return route;
   }
 
+  /** Fails the task's present routes, which get no further message. */
+  removeRoutes(taskId: string): void {
+    for (const route of this.listRoutes(taskId)) {
+      route.entries = [];
+      route.setError(new ApiError("task_ended", `a later handler has task ${taskId}`));
+    }
+    this.#routes.delete(taskId);
+  }
+
   listRoutes(taskId: string): Route[] {
     return [...(this.#routes.get(taskId) ?? [])].flatMap((route) => route.deref() ?? []);
   }

@@ -77,6 +77,8 @@ export class Server {
     if (!context) {
       this.#waiting.push({ message });
     } else if (context.state === "submitted") {
+      this.#tasks.get(context.id)?.markAsSuperseded();
+      this.#router.removeRoutes(context.id);
       this.#sender.tracker.forgetEnding(`task/${context.id}`);
       const task = new Task(this.#sender, this.#router.addRoute(context.id), { request: message });
       this.#tasks.set(task.id, task);

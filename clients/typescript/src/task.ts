@@ -34,6 +34,7 @@ export class Task {
   /** Set before this side submits a terminal state, whose event can overtake the response. */
   #isFinishing = false;
   #isFinished = false;
+  #isSuperseded = false;
   readonly #origin: Origin;
   readonly #retryDeadline: number;
   /** The time at which a waiting reader queries the node. */
@@ -154,8 +155,17 @@ export class Task {
     this.#recordState(request.state);
   }
 
+  /** @internal Interrupts the handler, because a later one of this server has the task's id. */
+  markAsSuperseded(): void {
+    this.settleUnreadMessages();
+    this.#isSuperseded = this.hasEnded = true;
+    this.#deferredInputs.length = 0;
+    this.#interruption.abort(new ApiError("task_ended", `a later handler has task ${this.id}`));
+  }
+
   /** @internal The node fails the released input of an ended task as `task_ended`. */
   settleUnreadMessages(): void {
+    if (this.#isSuperseded) return;
     const isConsumed = ({ id, task }: Message) =>
       !this.#origin.request || this.#retainedIds.has(id) || task?.state === "canceled";
     this.#route.router.settleTask(this.id, "acknowledge", isConsumed);

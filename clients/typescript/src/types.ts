@@ -107,6 +107,8 @@ export interface Message {
   redelivered: boolean;
   /** Counts from 1, and increases when a consumer with `redeliver` dies with the message. */
   attempt: number;
+  /** How often the message's task has returned to this server from another one. */
+  restartCount: number;
 }
 
 interface PayloadJson {
@@ -139,6 +141,7 @@ export interface MessageJson {
   redelivered?: boolean;
   headers?: Record<string, string>;
   attempt?: number;
+  restart_count?: number;
 }
 
 export interface OutcomeJson {
@@ -236,6 +239,7 @@ export function decodeMessage(fields: MessageJson): Message {
     task: fields.task,
     redelivered: fields.redelivered ?? false,
     attempt: fields.attempt ?? 1,
+    restartCount: fields.restart_count ?? 0,
   };
 }
 

@@ -69,6 +69,11 @@ impl Router {
         Route { router: self.clone(), task_id, request_send_id, messages, first: None }
     }
 
+    /// The task's present routes get no further message.
+    pub fn remove_routes(&self, task_id: TaskId) {
+        lock_mutex(&self.0).routes.remove(&task_id);
+    }
+
     pub fn has_route(&self, task_id: TaskId) -> bool {
         lock_mutex(&self.0).routes.contains_key(&task_id)
     }

@@ -1,6 +1,6 @@
 //! Runs an application's handlers, once per message and once per task.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,7 +48,7 @@ struct Dispatcher {
     handlers: JoinSet<Option<(Task, SettlementGuard, Settlement)>>,
     /// The node's limit does not count a handler whose claim it has lost, as in a restore.
     waiting: VecDeque<(Delivery, Option<Task>)>,
-    task_ids: HashSet<TaskId>,
+    tasks: HashMap<TaskId, Task>,
     released_task_ids: HashSet<TaskId>,
     is_stopping: bool,
 }
@@ -116,7 +116,7 @@ impl ServerBuilder {
             router: Router::default(),
             handlers: JoinSet::new(),
             waiting: VecDeque::new(),
-            task_ids: HashSet::new(),
+            tasks: HashMap::new(),
             released_task_ids: HashSet::new(),
             is_stopping: false,
         };
@@ -170,6 +170,7 @@ impl ServerBuilder {
     async fn run_task_handler(&self, request: ReceivedMessage, task: &Task) -> Settlement {
         let (state, payload) = tokio::select! {
             biased;
+            () = task.wait_until_superseded() => return Settlement::Acknowledge,
             end = task.wait_for_interruption() => {
                 return if end.is_ok() { Settlement::Acknowledge } else { Settlement::Reject };
             }
@@ -219,6 +220,11 @@ impl Dispatcher {
             return self.waiting.push_back((delivery, None));
         };
         if state == Some(TaskState::Submitted) {
+            if let Some(earlier) = self.tasks.get(&id).cloned() {
+                earlier.mark_as_superseded();
+                self.settle_input(&earlier, Settlement::Acknowledge);
+            }
+            self.router.remove_routes(id);
             let ServerBuilder { agent, options, .. } = &*self.builder;
             agent.forget_ending(Subject::Task(id));
             let origin = Origin::Worker {
@@ -232,11 +238,11 @@ impl Dispatcher {
                 self.router.add_route(id, Some(delivery.message.send_id)),
                 origin,
             );
-            self.task_ids.insert(id);
+            self.tasks.insert(id, task.clone());
             self.released_task_ids.remove(&id);
             return self.waiting.push_back((delivery, Some(task)));
         }
-        if self.task_ids.contains(&id) {
+        if self.tasks.contains_key(&id) {
             self.router.route_delivery(id, delivery);
         } else if self.released_task_ids.contains(&id) && state.is_none() {
             delivery.release();
@@ -276,7 +282,14 @@ impl Dispatcher {
 
     fn settle_task(&mut self, task: &Task, request: SettlementGuard, settlement: Settlement) {
         request.settle(settlement);
-        self.task_ids.remove(&task.id());
+        if !task.is_superseded() {
+            self.settle_input(task, settlement);
+        }
+    }
+
+    /// `settlement` is that of the task's request.
+    fn settle_input(&mut self, task: &Task, settlement: Settlement) {
+        self.tasks.remove(&task.id());
         if settlement == Settlement::Release {
             self.released_task_ids.insert(task.id());
         } else {

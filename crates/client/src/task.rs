@@ -45,6 +45,8 @@ struct Shared {
     unconfirmed_questions: watch::Sender<()>,
     /// Set once this side has sent or received a terminal state.
     is_finished: watch::Sender<bool>,
+    /// Set once a later handler of this process has the task's id.
+    is_superseded: watch::Sender<bool>,
     /// Set before this side submits a terminal state, whose event can overtake the response.
     is_finishing: AtomicBool,
     /// The request's settlement if the handler leaves the task open.
@@ -101,6 +103,7 @@ impl Task {
             questions: Mutex::default(),
             unconfirmed_questions: watch::Sender::new(()),
             is_finished: watch::Sender::new(false),
+            is_superseded: watch::Sender::new(false),
             is_finishing: AtomicBool::new(false),
             detachment: Mutex::default(),
         }))
@@ -219,6 +222,18 @@ impl Task {
         }
     }
 
+    pub(crate) fn mark_as_superseded(&self) {
+        self.0.is_superseded.send_replace(true);
+    }
+
+    pub(crate) fn is_superseded(&self) -> bool {
+        *self.0.is_superseded.borrow()
+    }
+
+    pub(crate) async fn wait_until_superseded(&self) {
+        let _ = self.0.is_superseded.subscribe().wait_for(|is_superseded| *is_superseded).await;
+    }
+
     /// Returns the request's settlement if the task needs no last update.
     pub(crate) fn get_settlement(&self) -> Option<Settlement> {
         let is_finished = *self.0.is_finished.borrow();
@@ -244,6 +259,10 @@ impl Task {
             let message = tokio::select! {
                 biased;
                 _ = is_finished.wait_for(|is_finished| *is_finished) => return Ok(None),
+                () = self.wait_until_superseded() => {
+                    let message = format!("a later handler has task {}", self.0.id);
+                    return Err(ApiError::new(ErrorCode::TaskEnded, message).into());
+                }
                 message = self.receive_message(&mut reader, may_skip) => message?,
             };
             if let Some(message) =

@@ -18,8 +18,8 @@ from ._transport import MAX_BATCH_ITEMS, POLL_WAIT_MS, Backoff, Transport
 from ._types import JsonObject, Message, ServeOptions, to_milliseconds
 
 Settlement: TypeAlias = Literal["acknowledge", "release", "reject"]
-_Key: TypeAlias = tuple[str, str, str | None]
-"""A message's sender, id and send_id."""
+_Key: TypeAlias = tuple[str, str, str | None, int]
+_KEY_FIELDS = ("sender", "id", "send_id", "restart_count")
 
 _DEFAULT_LEASE = 15
 # Seconds for which close waits for an unreachable node.
@@ -82,7 +82,8 @@ class Consumer:
         self._request["cursor"] = response["cursor"]
         messages = []
         for fields in response["messages"]:
-            key = (fields["sender"], fields["id"], fields.get("send_id"))
+            restart_count = fields.get("restart_count", 0)
+            key = (fields["sender"], fields["id"], fields.get("send_id"), restart_count)
             if key not in self._seen_keys:
                 self._seen_keys.add(key)
                 messages.append(Message.from_json(fields))
@@ -96,7 +97,8 @@ class Consumer:
 
     def settle_message(self, message: Message, settlement: Settlement) -> None:
         """Repeats the settlement in the background until the hub has confirmed it."""
-        self._queue_settlement((message.sender, message.id, message.send_id), settlement)
+        key = (message.sender, message.id, message.send_id, message.restart_count)
+        self._queue_settlement(key, settlement)
 
     async def close(self) -> None:
         """Waits until each settlement is confirmed, and releases the other claims."""
@@ -144,10 +146,7 @@ class Consumer:
             keys = queued_keys[:MAX_BATCH_ITEMS]
             del queued_keys[:MAX_BATCH_ITEMS]
             self._reoffered_keys.difference_update(keys)
-            messages = [
-                {"agent": self._agent, "sender": key[0], "id": key[1], "send_id": key[2]}
-                for key in keys
-            ]
+            messages = [dict(zip(_KEY_FIELDS, key, strict=True), agent=self._agent) for key in keys]
             body = {"consumer": self.id, "messages": messages}
             self._posted_counts[settlement] += len(keys)
             response = await self._transport.retry_request("POST", f"/v1/inbox/{settlement}", body)

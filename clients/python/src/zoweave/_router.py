@@ -88,6 +88,12 @@ class Router:
             route.add_message(message, size)
         return route
 
+    def remove_routes(self, task_id: str) -> None:
+        """Fails the task's present routes, which get no further message."""
+        for route in self._routes.pop(task_id, ()):
+            route.messages.clear()
+            route.set_error(ApiError("task_ended", f"a later handler has task {task_id}"))
+
     def route_message(self, task_id: str, message: Message) -> None:
         payload = message.payload
         size = (

@@ -94,6 +94,9 @@ class AsyncServer:
         if not context or context["role"] != "worker":
             self._waiting.append((message, None))
         elif context["state"] == "submitted":
+            if earlier := self._tasks.get(context["id"]):
+                earlier._mark_as_superseded()
+            self._router.remove_routes(context["id"])
             self._sender.tracker.forget_ending(("task", context["id"]))
             route = self._router.add_route(context["id"])
             task = self._tasks[context["id"]] = WorkerTask(self._sender, route, message)

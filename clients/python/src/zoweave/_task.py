@@ -207,6 +207,7 @@ class WorkerTask(AsyncTask):
         self._deferred_inputs: list[Message] = []
         self._unconfirmed_question_count = 0
         self._retained_ids: set[str] = set()
+        self._is_superseded = False
 
     async def _submit_update(self, request: JsonObject, headers: Mapping[str, str]) -> str:
         request["attempt"] = self._attempt
@@ -220,6 +221,15 @@ class WorkerTask(AsyncTask):
         finally:
             self._unconfirmed_question_count -= 1
             self._route.has_changed.set()
+
+    def _mark_as_superseded(self) -> None:
+        """Interrupts the handler, because a later one of this server has the task's id."""
+        self._has_ended = True
+        self._ending.cancel()
+        self._deferred_inputs.clear()
+        self._settle_unread_messages()
+        # The held messages will belong to the later handler.
+        self._is_superseded = True
 
     def _is_awaiting_answer(self) -> bool:
         return self._answered_count < len(self._asked_ids)
@@ -258,6 +268,8 @@ class WorkerTask(AsyncTask):
 
     def _settle_unread_messages(self) -> None:
         """The node fails the released input of an ended task as task_ended."""
+        if self._is_superseded:
+            return
         router = self._route.router
         router.settle_task(self.id, "acknowledge", lambda message: message.id in self._retained_ids)
         router.settle_task(self.id, "acknowledge", lambda message: message.task_state == "canceled")

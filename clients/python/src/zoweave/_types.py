@@ -129,6 +129,8 @@ class Message:
     """Distinguishes the messages that share id because an idempotency key was used again."""
     late_reply_to: str | None = None
     """Replaces reply_to if the answered message has expired and its id now names a later one."""
+    restart_count: int = 0
+    """How often the message's task has returned to this server from another one."""
 
     @classmethod
     def from_json(cls, fields: JsonObject) -> Self:
@@ -151,6 +153,7 @@ class Message:
             attempt=fields.get("attempt", 1),
             send_id=fields.get("send_id"),
             late_reply_to=fields.get("late_reply_to"),
+            restart_count=fields.get("restart_count", 0),
         )
 
     def compute_lifetime(self) -> float:

@@ -166,6 +166,10 @@ pub struct ReceivedMessage {
     pub redelivered: bool,
     /// 1, plus the number of such earlier runs.
     pub attempt: u32,
+    /// How often the message's task has returned to this consumer from another one. It is part of the
+    /// key: the consumer must stop the task's earlier handler, and start a new one.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub restart_count: u32,
 }
 
 impl ReceivedMessage {
@@ -175,6 +179,7 @@ impl ReceivedMessage {
             sender: self.sender,
             id: self.id,
             send_id: Some(self.send_id),
+            restart_count: self.task.map(|_| self.restart_count),
         }
     }
 
@@ -207,6 +212,9 @@ pub struct DeliveryKey {
     /// If present, the key matches only the message with this `send_id`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub send_id: Option<SendId>,
+    /// If present, the key matches no claim with a higher `restart_count`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restart_count: Option<u32>,
 }
 
 /// How a consumer ends a claim.

@@ -252,5 +252,5 @@ impl Application {
 
 /// The history of a resumed run has no send ids, and a run never uses a message id twice.
 fn build_key(message: &ReceivedMessage) -> DeliveryKey {
-    DeliveryKey { send_id: None, ..message.key() }
+    DeliveryKey { send_id: None, restart_count: None, ..message.key() }
 }

@@ -156,6 +156,7 @@ impl EarlierHistory {
                         sender: keys.get_agent_id(handler.sender),
                         id: number.to_message_id(),
                         send_id: None,
+                        restart_count: None,
                     };
                     tracker.processed_messages.push((handler.consumer, key));
                     if let Some(id) =

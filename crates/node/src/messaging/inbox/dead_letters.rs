@@ -200,7 +200,7 @@ fn parse_page_key(text: &str) -> Option<DeadLetterKey> {
 
 fn find_dead_letter(
     services: &Services,
-    DeliveryKey { agent, sender, id, send_id }: &DeliveryKey,
+    DeliveryKey { agent, sender, id, send_id, .. }: &DeliveryKey,
 ) -> Result<(DeadLetterKey, StoredDeadLetter), ApiError> {
     let key = InboxKey { agent: services.find_agent(agent)?, sender: *sender, id: *id };
     let range = (key, send_id.unwrap_or(SendId::MIN))..=(key, send_id.unwrap_or(SendId::MAX));

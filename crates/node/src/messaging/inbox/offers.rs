@@ -311,5 +311,6 @@ pub(super) fn build_received_message(
         task: message.task_context,
         redelivered: message.failed_attempt_count > 0,
         attempt: message.failed_attempt_count.saturating_add(1),
+        restart_count: message.count_restarts(services.store(), key.agent),
     })
 }

@@ -68,6 +68,7 @@ struct CallPart {
 struct CallItem {
     index: usize,
     key: (InboxKey, Option<SendId>),
+    restart_count: Option<u32>,
     /// It is reported once `version` is confirmed.
     status: SettleStatus,
     /// Absent if it is that of the whole part.
@@ -80,7 +81,7 @@ impl Inbox {
             for (agent, part) in call.unconfirmed_parts {
                 let confirmed_version =
                     services.identity.get_agent(agent).map(Agent::confirmed_version);
-                for CallItem { index, key: (key, send_id), status, version } in part.items {
+                for CallItem { index, key: (key, send_id), status, version, .. } in part.items {
                     let Some(version) = version.or(part.version) else { continue };
                     let is_claimed_again = |message: InboxMessage| matches!(message.state, State::Claimed { consumer, .. } if consumer == call.consumer);
                     if Some(version) <= confirmed_version {
@@ -127,10 +128,12 @@ impl Inbox {
                 agent.filter(|agent| services.get_terminal_reason(*agent).is_none())
             {
                 statuses[index] = SettleStatus::Unconfirmed;
+                let restart_count = key.restart_count;
                 let key = (InboxKey { agent, sender: key.sender, id: key.id }, key.send_id);
                 unconfirmed_parts.entry(agent).or_default().items.push(CallItem {
                     index,
                     key,
+                    restart_count,
                     status: statuses[index],
                     version: None,
                 });
@@ -169,7 +172,7 @@ impl Inbox {
         if part.version.is_none() {
             let (consumer, settlement) = (call.consumer.clone(), call.settlement);
             for item in &mut part.items {
-                item.status = self.settle_message(services, item.key, &consumer, settlement);
+                item.status = self.settle_message(services, item, &consumer, settlement);
                 if let Some(earlier) = self.overdue_settlements.0.get(&item.key.0)
                     && earlier.call == (consumer.clone(), settlement, item.key.1)
                 {
@@ -279,7 +282,7 @@ impl Inbox {
     fn settle_message(
         &mut self,
         services: &mut Services,
-        (key, send_id): (InboxKey, Option<SendId>),
+        &CallItem { key: (key, send_id), restart_count, .. }: &CallItem,
         name: &Name,
         settlement: Settlement,
     ) -> SettleStatus {
@@ -287,7 +290,10 @@ impl Inbox {
         let Some(mut message) = message.filter(|message| message.send.matches_id(send_id)) else {
             return repeat_settlement(services, key, send_id, settlement);
         };
-        if !matches!(&message.state, State::Claimed { consumer, .. } if consumer == name) {
+        if !matches!(&message.state, State::Claimed { consumer, .. } if consumer == name)
+            || restart_count
+                .is_some_and(|count| count < message.count_restarts(services.store(), key.agent))
+        {
             return SettleStatus::NotClaimed;
         }
         if let Some((consumer, position)) = self.consumers.get_mut(name).zip(message.position) {

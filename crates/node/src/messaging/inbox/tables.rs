@@ -15,7 +15,7 @@ use zoweave_runtime::store::{Key, MAX_SMALL_ITEM_BYTES, StoreError};
 use zoweave_runtime::{Store, Table};
 
 use super::send_comparison::RecordedSend;
-use crate::messaging::tasks::TaskKey;
+use crate::messaging::tasks::{TaskKey, count_restarts};
 use crate::table_ids;
 
 pub(super) const UNFINISHED: Table<InboxKey, InboxMessage> =
@@ -286,6 +286,16 @@ impl Key for InboxKey {
 }
 
 impl InboxMessage {
+    /// Returns the `restart_count` with which the message is offered to the consumer of its claim.
+    pub fn count_restarts(&self, store: &Store, agent: AgentId) -> u32 {
+        match (&self.state, self.task_context) {
+            (State::Claimed { consumer, .. }, Some(task)) if task.role == TaskRole::Worker => {
+                count_restarts(store, (agent, task.id), consumer)
+            }
+            _ => 0,
+        }
+    }
+
     pub fn blocks_successors(&self) -> bool {
         !self.is_claimed() && self.state != (State::AwaitingOwner { has_left_stream: true })
     }

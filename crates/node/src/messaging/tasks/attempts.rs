@@ -9,7 +9,9 @@ use zoweave_runtime::{Store, Table};
 use super::TaskKey;
 use crate::table_ids;
 
-/// The consumer of each attempt at a redelivered task. It outlasts the request's acknowledgement.
+/// The first attempt and the consumer of each run of a redelivered task's handler. A consumer that is
+/// offered its request again skips it, so its run continues unless another consumer's came between.
+/// The row outlasts the request's acknowledgement.
 const ATTEMPTS: Table<TaskKey, BTreeMap<u32, Name>> = Table::new(table_ids::TASK_ATTEMPTS);
 /// Has a row while a second consumer has not acknowledged the request. The value is whether a
 /// failure without `attempt` was refused, which that consumer may have sent.
@@ -18,11 +20,19 @@ const UNATTRIBUTED_FAILURES: Table<TaskKey, bool> =
 
 pub fn record_attempt(store: &mut Store, key: TaskKey, attempt: u32, consumer: &Name) {
     let mut consumers = store.get(&ATTEMPTS, &key).unwrap_or_default();
-    consumers.insert(attempt, consumer.clone());
-    store.put(&ATTEMPTS, &key, &consumers);
-    if consumers.values().any(|other| other != consumer) {
+    if consumers.values().next_back() != Some(consumer) {
+        consumers.insert(attempt, consumer.clone());
+        store.put(&ATTEMPTS, &key, &consumers);
+    }
+    if consumers.len() > 1 {
         store.put(&UNATTRIBUTED_FAILURES, &key, &false);
     }
+}
+
+/// Returns how often the task has returned to `consumer` from another one.
+pub fn count_restarts(store: &Store, key: TaskKey, consumer: &Name) -> u32 {
+    let consumers = store.get(&ATTEMPTS, &key).unwrap_or_default();
+    consumers.values().filter(|other| *other == consumer).skip(1).count() as u32
 }
 
 pub fn has_refused_failure(store: &Store, key: TaskKey) -> bool {
@@ -42,7 +52,6 @@ pub(super) fn delete_attempts(store: &mut Store, key: TaskKey) {
     }
 }
 
-/// A consumer that is offered a request again skips it, so its earlier attempt continues.
 pub(super) fn check_attempt(
     store: &Store,
     key: TaskKey,
@@ -50,7 +59,7 @@ pub(super) fn check_attempt(
 ) -> Result<(), ApiError> {
     if let Some(attempt) = attempt
         && let Some(consumers) = store.get(&ATTEMPTS, &key)
-        && consumers.get(&attempt) != consumers.values().next_back()
+        && consumers.keys().next_back().is_some_and(|first_attempt| attempt < *first_attempt)
     {
         let message =
             format!("task {} was redelivered to another consumer after attempt {attempt}", key.1);

@@ -26,7 +26,9 @@ use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::{Store, Table};
 
 use self::attempts::delete_attempts;
-pub(super) use self::attempts::{has_refused_failure, record_attempt, record_request_end};
+pub(super) use self::attempts::{
+    count_restarts, has_refused_failure, record_attempt, record_request_end,
+};
 pub(super) use self::commands::TaskCommands;
 use self::request_sends::delete_request_send_id;
 pub(super) use self::request_sends::{get_request_send_id, has_other_request, set_request_send_id};
