@@ -199,8 +199,13 @@ def test_redelivered_task_skips_the_answer_to_an_earlier_attempt(
     assert task.get_outcome(skipped_id).get("failure", {}).get("reason") == "task_ended"
 
 
+@pytest.mark.parametrize("follows_read_answer", [False, True])
 def test_redelivered_task_does_not_take_a_correction_as_its_answer(
-    bob: Driver, alice_node: Node, bob_node: Node, start_driver: Callable[..., Driver]
+    bob: Driver,
+    alice_node: Node,
+    bob_node: Node,
+    start_driver: Callable[..., Driver],
+    follows_read_answer: bool,
 ) -> None:
     bob.start_server(lease_ms=3000, redeliver=True)
     task = open_task(alice_node, bob.address, "interview")
@@ -208,8 +213,9 @@ def test_redelivered_task_does_not_take_a_correction_as_its_answer(
     task.send_update("no")
     task.wait_for_question("second")
     bob.kill()
-    task.send_update("maybe")
-    task.send_update("correction")
+    if not follows_read_answer:
+        task.send_update("maybe")
+    task.send_update("correction", is_follow_up=follows_read_answer)
     start_driver("bob", bob_node.environment).start_server(redeliver=True)
     wait_until(lambda: answer_question(task))
     assert task.wait_for_result() == "no,yes"

@@ -1,6 +1,6 @@
 # 21.8 A redelivered attempt takes the correction of an earlier answer as its own answer
 
-State: partly fixed
+State: fixed
 
 ## Found by
 
@@ -22,17 +22,14 @@ In all three libraries, input that follows a skipped answer waits while the atte
 reads with no open question. Skipping it was rejected, since that is bug 16.1. A handle that has read questions, and the MCP
 server, mark other input with `is_follow_up`, which the node binds to no question.
 
+The dead attempt may have acknowledged the answer. So the node records that it offered one, the redelivered request has
+`has_earlier_answer`, and the next attempt starts as if it had skipped that answer.
+
 ## Tests
 
 In `clients/conformance/test_task_updates.py`: `test_redelivered_task_does_not_take_a_correction_as_its_answer`. In
-`tests/regressions/test_task_attempts.py`, `test_correction_of_a_read_answer_is_no_answer_for_the_next_attempt` is the expected
-failure.
+`tests/regressions/test_task_attempts.py`: `test_correction_of_a_read_answer_is_no_answer_for_the_next_attempt`.
 
 ## Cost
 
-Such input is read after the attempt's own answers. Beyond 64 messages it is skipped, and fails as unread input does.
-
-## Remaining
-
-If a `redeliver` worker dies after it has read an answer and before it reads the input that follows, the next attempt gets that
-input where it awaits its first answer.
+Such input is read after the attempt's own answers. Beyond 64 messages it is skipped, and fails as unread input does. One row per answered task of a worker with `redeliver`.

@@ -3,8 +3,6 @@
 import signal
 from contextlib import ExitStack
 
-import pytest
-
 from driver import Driver
 from federation import run_node_pair
 from harness.checks import assert_promise, wait_until
@@ -36,7 +34,6 @@ def test_resumed_worker_starts_the_attempt_that_follows_another_worker():
         assert_promise(len(first.list_started_texts()) == 2, task.get_details())
 
 
-@pytest.mark.known_bug("21.8")
 def test_correction_of_a_read_answer_is_no_answer_for_the_next_attempt():
     with run_node_pair() as (alice_node, bob_node), ExitStack() as stack:
         first, second = [Driver("python_async", "bob", bob_node.environment) for _ in range(2)]

@@ -45,7 +45,7 @@ export class Task {
   /** The size of `#askedIds` when this side last read an answer. */
   #answeredCount = 0;
   /** Whether the last answer that arrived was to an earlier attempt. */
-  #hasSkippedAnswer = false;
+  #hasSkippedAnswer: boolean;
   /** The input that followed a skipped answer. It waits while this attempt awaits an answer. */
   readonly #deferredInputs: Message[] = [];
   #unconfirmedQuestionCount = 0;
@@ -60,6 +60,7 @@ export class Task {
     this.#sender = sender;
     this.#route = route;
     this.#origin = origin;
+    this.#hasSkippedAnswer = origin.request?.hasEarlierAnswer ?? false;
     this.#queryTime = origin.isResumed ? 0 : Infinity;
     this.#retryDeadline = origin.request
       ? performance.now() + computeLifetimeMs(origin.request)

@@ -109,6 +109,8 @@ export interface Message {
   attempt: number;
   /** How often the message's task has returned to this server from another one. */
   restartCount: number;
+  /** For a task's redelivered request: an earlier attempt was offered an answer. */
+  hasEarlierAnswer: boolean;
 }
 
 interface PayloadJson {
@@ -142,6 +144,7 @@ export interface MessageJson {
   headers?: Record<string, string>;
   attempt?: number;
   restart_count?: number;
+  has_earlier_answer?: boolean;
 }
 
 export interface OutcomeJson {
@@ -240,6 +243,7 @@ export function decodeMessage(fields: MessageJson): Message {
     redelivered: fields.redelivered ?? false,
     attempt: fields.attempt ?? 1,
     restartCount: fields.restart_count ?? 0,
+    hasEarlierAnswer: fields.has_earlier_answer ?? false,
   };
 }
 

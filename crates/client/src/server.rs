@@ -231,6 +231,7 @@ impl Dispatcher {
                 deadline: Instant::now() + compute_lifetime(&delivery.message),
                 redelivers: options.redeliver,
                 is_redelivered: delivery.message.redelivered,
+                has_earlier_answer: delivery.message.has_earlier_answer,
                 attempt: delivery.message.attempt,
             };
             let task = Task::new(

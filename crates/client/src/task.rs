@@ -29,8 +29,16 @@ pub struct Task(Arc<Shared>);
 /// How a handle was created.
 pub(crate) enum Origin {
     Opened,
-    Resumed { consumer: Name },
-    Worker { deadline: Instant, redelivers: bool, is_redelivered: bool, attempt: u32 },
+    Resumed {
+        consumer: Name,
+    },
+    Worker {
+        deadline: Instant,
+        redelivers: bool,
+        is_redelivered: bool,
+        has_earlier_answer: bool,
+        attempt: u32,
+    },
 }
 
 struct Shared {
@@ -87,6 +95,7 @@ impl Questions {
 impl Task {
     pub(crate) fn new(agent: Agent, route: Route, origin: Origin) -> Self {
         let query_time = matches!(origin, Origin::Resumed { .. }).then(Instant::now);
+        let has_skipped_answer = matches!(origin, Origin::Worker { has_earlier_answer: true, .. });
         Self(Arc::new(Shared {
             agent,
             id: route.task_id,
@@ -100,7 +109,7 @@ impl Task {
                 has_ended: false,
             }
             .into(),
-            questions: Mutex::default(),
+            questions: Questions { has_skipped_answer, ..Questions::default() }.into(),
             unconfirmed_questions: watch::Sender::new(()),
             is_finished: watch::Sender::new(false),
             is_superseded: watch::Sender::new(false),

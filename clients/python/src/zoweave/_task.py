@@ -202,7 +202,7 @@ class WorkerTask(AsyncTask):
         # The length of _asked_ids when this side last read an answer.
         self._answered_count = 0
         # Whether the last answer that arrived was to an earlier attempt.
-        self._has_skipped_answer = False
+        self._has_skipped_answer = request.has_earlier_answer
         # The input that followed a skipped answer. It waits while this attempt awaits an answer.
         self._deferred_inputs: list[Message] = []
         self._unconfirmed_question_count = 0

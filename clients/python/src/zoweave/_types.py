@@ -131,6 +131,8 @@ class Message:
     """Replaces reply_to if the answered message has expired and its id now names a later one."""
     restart_count: int = 0
     """How often the message's task has returned to this server from another one."""
+    has_earlier_answer: bool = False
+    """For a task's redelivered request: an earlier attempt was offered an answer."""
 
     @classmethod
     def from_json(cls, fields: JsonObject) -> Self:
@@ -154,6 +156,7 @@ class Message:
             send_id=fields.get("send_id"),
             late_reply_to=fields.get("late_reply_to"),
             restart_count=fields.get("restart_count", 0),
+            has_earlier_answer=fields.get("has_earlier_answer", False),
         )
 
     def compute_lifetime(self) -> float:

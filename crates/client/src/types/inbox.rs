@@ -170,6 +170,10 @@ pub struct ReceivedMessage {
     /// key: the consumer must stop the task's earlier handler, and start a new one.
     #[serde(default, skip_serializing_if = "is_default")]
     pub restart_count: u32,
+    /// For a task's redelivered request: an earlier attempt was offered an answer to its question.
+    /// Input without `reply_to` may follow that answer, and so answers no question of this attempt.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub has_earlier_answer: bool,
 }
 
 impl ReceivedMessage {

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use zoweave_client::types::limits::TARGET_RESPONSE_BYTES;
-use zoweave_client::types::{NoticeInfo, ReceivedMessage};
+use zoweave_client::types::{NoticeInfo, ReceivedMessage, TaskRole};
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::settings::MAX_MESSAGE_TTL;
@@ -24,6 +24,7 @@ use super::tables::{
 use super::task_effects::{belongs_to_other_task, is_obsolete};
 use crate::messaging::outbox::is_id_reused_after;
 use crate::messaging::services::Services;
+use crate::messaging::tasks::{has_offered_answer, record_offered_answer};
 
 /// The offers that a response omits, which the consumer's later ones must not overtake.
 #[derive(Default)]
@@ -187,6 +188,12 @@ impl Inbox {
                     received.notice.issued_at = notice.issued_at();
                     received.notice.encoded = codec::encode(&notice).into();
                 }
+                if let Some(task) = received.task.filter(|task| task.role == TaskRole::Worker)
+                    && received.reply_to.is_some()
+                    && consumer.lease.redeliver
+                {
+                    record_offered_answer(services.store_mut(), (key.agent, task.id));
+                }
                 byte_count += received.payload.bytes.len() + received.headers.size_bytes();
                 free_slots.take_slot(key.agent);
                 consumer.claims.entry(*position).and_modify(|claim| claim.since = Some(now));
@@ -312,5 +319,10 @@ pub(super) fn build_received_message(
         redelivered: message.failed_attempt_count > 0,
         attempt: message.failed_attempt_count.saturating_add(1),
         restart_count: message.count_restarts(services.store(), key.agent),
+        has_earlier_answer: message.task_context.is_some_and(|task| {
+            !message.is_task_update()
+                && message.failed_attempt_count > 0
+                && has_offered_answer(services.store(), (key.agent, task.id))
+        }),
     })
 }

@@ -18,6 +18,19 @@ const ATTEMPTS: Table<TaskKey, BTreeMap<u32, Name>> = Table::new(table_ids::TASK
 const UNATTRIBUTED_FAILURES: Table<TaskKey, bool> =
     Table::new(table_ids::TASK_UNATTRIBUTED_FAILURES);
 
+/// The tasks for which a consumer with `redeliver` was offered an answer.
+const ANSWERED_TASKS: Table<TaskKey, ()> = Table::new(table_ids::ANSWERED_TASKS);
+
+pub fn record_offered_answer(store: &mut Store, key: TaskKey) {
+    if !has_offered_answer(store, key) {
+        store.put(&ANSWERED_TASKS, &key, &());
+    }
+}
+
+pub fn has_offered_answer(store: &Store, key: TaskKey) -> bool {
+    store.contains(&ANSWERED_TASKS, &key)
+}
+
 pub fn record_attempt(store: &mut Store, key: TaskKey, attempt: u32, consumer: &Name) {
     let mut consumers = store.get(&ATTEMPTS, &key).unwrap_or_default();
     if consumers.values().next_back() != Some(consumer) {
@@ -46,6 +59,9 @@ pub fn record_request_end(store: &mut Store, key: TaskKey) {
 }
 
 pub(super) fn delete_attempts(store: &mut Store, key: TaskKey) {
+    if has_offered_answer(store, key) {
+        store.delete(&ANSWERED_TASKS, &key);
+    }
     if store.contains(&ATTEMPTS, &key) {
         store.delete(&ATTEMPTS, &key);
         record_request_end(store, key);

@@ -27,7 +27,8 @@ use zoweave_runtime::{Store, Table};
 
 use self::attempts::delete_attempts;
 pub(super) use self::attempts::{
-    count_restarts, has_refused_failure, record_attempt, record_request_end,
+    count_restarts, has_offered_answer, has_refused_failure, record_attempt, record_offered_answer,
+    record_request_end,
 };
 pub(super) use self::commands::TaskCommands;
 use self::request_sends::delete_request_send_id;
