@@ -12,6 +12,9 @@ from driver import Driver
 from federation import Node, wait_until
 from proxy import LinkFaults, run_faulty_proxy
 
+# It exceeds the unread messages whose claims a reply queue holds.
+BACKLOG_COUNT = 4100
+
 
 class RemoteTask:
     """The side of a task that a test plays through the HTTP API."""
@@ -23,6 +26,13 @@ class RemoteTask:
     def send_update(self, text: str, state: str | None = None, **fields: object) -> str:
         body = {"payload": {"text": text}, "state": state} | fields
         return str(self.node.call_api("POST", f"{self.path}/updates", body)["message"]["id"])
+
+    def send_updates(self, count: int, **fields: object) -> None:
+        request = {"payload": {"text": "later"}} | fields
+        item = {"agent": self.agent, "task": self.id, "request": request}
+        for start in range(0, count, 500):
+            items = [item] * min(500, count - start)
+            self.node.call_api("POST", "/v1/batch/task-updates", {"items": items})
 
     def get_details(self) -> Any:
         return self.node.call_api("GET", self.path)
@@ -374,3 +384,52 @@ def test_former_attempt_does_not_settle_the_input_of_the_next(
     bob.wait_for_records("started", 2)
     bob.run_command("resume")
     assert task.wait_for_result() == "read,unread"
+
+
+def test_redelivered_task_gets_a_large_backlog_of_input(
+    bob: Driver, bob_node: Node, start_driver: Callable[..., Driver]
+) -> None:
+    bob.start_server(lease_ms=5000, redeliver=True)
+    task = open_task(bob_node, bob.address, "collect")
+    _, unread_id = [task.send_update(text) for text in ("read", "unread")]
+    wait_until(lambda: task.get_details()["state"] == "working")
+    task.send_updates(BACKLOG_COUNT)
+    worker_side = RemoteTask(bob_node, "bob", task.id)
+    wait_until(lambda: worker_side.get_details()["claimed_count"] == BACKLOG_COUNT + 2)
+    path = f"/v1/agents/alice/messages/{unread_id}/outcome?wait_ms=5000"
+    assert bob_node.call_api("GET", path)["state"] == "pending"
+    bob.kill()
+    successor = start_driver("bob", bob_node.environment)
+    successor.run_command("resume")
+    successor.start_server(redeliver=True)
+    assert task.wait_for_result() == "read,unread"
+
+
+def test_resumed_task_reports_evicted_updates(
+    alice: Driver, alice_node: Node, start_driver: Callable[..., Driver]
+) -> None:
+    alice.start_task(address := alice_node.create_agent("bob"), "job", pauses=True)
+    task = accept_task(alice_node)
+    task.send_updates(BACKLOG_COUNT)
+    task.send_update("done", "completed")
+    requester = RemoteTask(alice_node, "alice", task.id)
+    wait_until(lambda: requester.get_details().get("evicted_count"))
+    alice.kill()
+    successor = start_driver("alice", alice_node.environment)
+    assert successor.run_task(address, "", task_id=task.id) == {"code": "not_found"}
+
+
+def test_resumed_task_reports_expired_updates(alice: Driver, alice_node: Node) -> None:
+    configuration = alice_node.directory / "node.toml"
+    configuration.write_text('message_ttl = "5s"\n' + configuration.read_text())
+    alice_node.kill()
+    alice_node.start()
+    address = alice_node.create_agent("bob")
+    requester = open_task(alice_node, address, "job", timeout_ms=10_000)
+    task = accept_task(alice_node)
+    task.send_update("expired", "working")
+    task.send_update("done", "completed")
+    wait_until(lambda: requester.get_details()["state"] == "completed")
+    wait_until(lambda: requester.get_details()["unread_count"] == 0)
+    assert alice.run_task(address, "", task_id=task.id) == {"code": "not_found"}
+    assert requester.get_details()["expired_count"] == 1

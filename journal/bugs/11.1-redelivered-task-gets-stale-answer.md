@@ -23,12 +23,14 @@ that has asked none gets them, since it may continue from a checkpoint.
 ## Tests
 
 In `clients/conformance/test_task_updates.py`: `test_redelivered_task_skips_the_answer_to_an_earlier_attempt`.
-`test_skipped_answer_before_a_large_backlog_is_not_delivered` in `tests/regressions/test_task_limits.py` is the expected failure.
+`test_skipped_answer_before_a_large_backlog_is_not_delivered` in `tests/regressions/test_task_limits.py` covers a large backlog (11.2).
 
 ## Cost
 
-A skipped answer fails only when the handler ends (16.1), because a rejection would fail the task.
+A skipped answer fails only when the handler ends (16.1), because a rejection would fail the task. Over 4,096 skipped inputs or 64 MiB of
+them do fail it, as `rejected`.
 
 ## Remaining
 
-A skipped answer is `delivered` although no handler read it, if its server has over 4,096 unsettled inputs or 64 MiB of them. The Rust library also acknowledges it if the handler detaches its task; that case comes from reading the code, and has no test.
+The Rust library acknowledges a skipped answer if the handler detaches its task, as it does all input of a detached task. A release would
+offer it to the same server again, and a rejection would fail the open task. That case comes from reading the code, and has no test.

@@ -23,10 +23,14 @@ and handles skip repeated ids. A new owner takes over the task's claims. A repla
 `claimed_count` are 0. A resumed handle becomes the owner again if the new `has_owner` is false. A closing poll claims
 no update, and gives up the consumer's tasks.
 
+Beyond its limit the reply queue settles unread updates with `evict`. The node counts them, and a resumed handle's first read fails
+with `not_found` instead of omitting them silently.
+
 ## Tests
 
 In `clients/conformance/test_task_updates.py`: `test_resumed_task_yields_the_unread_updates`,
-`test_resumed_task_survives_a_lost_lease`, `test_closing_requester_releases_a_resumed_task`.
+`test_resumed_task_survives_a_lost_lease`, `test_closing_requester_releases_a_resumed_task`,
+`test_resumed_task_reports_evicted_updates`.
 `tests/regressions/test_libraries.py` shows what remains.
 
 ## Cost
@@ -36,5 +40,10 @@ unread replies of a killed process expire instead of failing as `outcome_unknown
 
 ## Remaining
 
-A process with over 4,096 unread task messages or 64 MiB of them acknowledges those of its oldest task, so that the
-others continue, and `resume_task` in another process then does not yield them.
+A requester with over 4,096 unread updates or 64 MiB of them keeps those of its oldest task only in memory. `resume_task` in another
+process then reports an error instead of yielding them, also if the first process had read them after all.
+
+## Failed attempts and wrong guesses
+
+Keeping all claims, as a server now does (11.2), was considered and not built. A requester's replies and updates share one queue and one
+stream per worker, so one handle that nobody reads would stop its other calls, and its own result, by backpressure.

@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -42,7 +43,10 @@ def test_close_keeps_a_large_backlog_of_unread_updates(node):
         wait_until(lambda: node.call_api(path).items() >= expected.items(), "the claims", 120)
         wait_until(lambda: node.call_api(path)["claimed_count"] == 0, "the limit", 30, False)
     with zoweave.Client(*get_credentials(node)) as client:
-        update_count = len(list(client.open_agent("alice").resume_task(task.id)))
+        updates = []
+        with suppress(zoweave.ApiError):
+            updates.extend(client.open_agent("alice").resume_task(task.id))
+    update_count = len(updates)
     assert_promise(update_count == UPDATE_COUNT + 1, f"{update_count = }")
 
 
@@ -64,7 +68,6 @@ def test_lease_survives_a_handler_that_holds_the_gil(node):
     assert_promise(outcome["state"] == "delivered", outcome)
 
 
-@pytest.mark.known_bug("6.1")
 def test_resumed_task_omits_no_expired_update_silently(node):
     def send_update(request, task):
         task.send_update("update")

@@ -66,7 +66,6 @@ def test_former_worker_cannot_end_a_redelivered_task(cluster, has_attempt, state
     assert response["error"]["code"] == "task_ended"
 
 
-@pytest.mark.known_bug("11.2")
 def test_redelivered_task_gets_a_large_backlog_of_input(cluster):
     node = cluster.start_node("node", cluster.start_hubs(2)[0])
     node.create_agent("alice")
@@ -91,7 +90,6 @@ def test_redelivered_task_gets_a_large_backlog_of_input(cluster):
     assert_promise(result["payload"] == {"text": "read,unread"}, result["payload"])
 
 
-@pytest.mark.known_bug("11.1")
 def test_skipped_answer_before_a_large_backlog_is_not_delivered(cluster):
     node = cluster.start_node("node", cluster.start_hubs(2)[0])
     node.create_agent("alice")

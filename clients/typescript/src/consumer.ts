@@ -37,7 +37,7 @@ export interface ConsumerOptions {
   redeliverDelayMs?: number;
 }
 
-export type Settlement = "acknowledge" | "release" | "reject";
+export type Settlement = "acknowledge" | "release" | "reject" | "evict";
 type Key = Pick<MessageJson, "agent" | "sender" | "id" | "send_id" | "restart_count">;
 
 export class Consumer {
@@ -51,9 +51,19 @@ export class Consumer {
   readonly #settledKeys = new Set<string>();
   /** The seen keys that were offered again since their settlement was last posted. */
   readonly #reofferedKeys = new Set<string>();
-  readonly #queuedKeys: Record<Settlement, Key[]> = { acknowledge: [], release: [], reject: [] };
+  readonly #queuedKeys: Record<Settlement, Key[]> = {
+    acknowledge: [],
+    release: [],
+    reject: [],
+    evict: [],
+  };
   readonly #settling = new Set<Promise<void>>();
-  readonly #postedCounts: Record<Settlement, number> = { acknowledge: 0, release: 0, reject: 0 };
+  readonly #postedCounts: Record<Settlement, number> = {
+    acknowledge: 0,
+    release: 0,
+    reject: 0,
+    evict: 0,
+  };
   /** Aborted if a settlement fails. The consumer then releases nothing, since a handler has run. */
   readonly #failure = new AbortController();
 
@@ -100,7 +110,10 @@ export class Consumer {
   }
 
   /** Repeats the settlement in the background until the hub has confirmed it. */
-  settleMessage({ agent, sender, id, sendId, restartCount }: Message, settlement: Settlement): void {
+  settleMessage(
+    { agent, sender, id, sendId, restartCount }: Message,
+    settlement: Settlement,
+  ): void {
     const key = { agent, sender, id, send_id: sendId, restart_count: restartCount };
     this.#queueSettlement(key, settlement);
   }

@@ -2,7 +2,8 @@
  * Hands a task's messages to its handles.
  *
  * A message is acknowledged when a handle reads it, so that an unread one can go to another process.
- * Beyond a limit, unread messages are acknowledged too, since their claims would stall other tasks.
+ * Beyond a limit, the reply queue evicts unread messages, since their claims would stall its other
+ * calls. A server keeps them, since the node gives their claims no slot.
  */
 
 import type { Consumer, Settlement } from "./consumer.js";
@@ -11,7 +12,7 @@ import { encodeJson } from "./json.js";
 import { MAX_BATCH_ITEMS } from "./transport.js";
 import type { Message } from "./types.js";
 
-/** The unread messages whose claims one consumer holds. */
+/** The unread messages whose claims the reply queue holds, and the read ones that a route keeps. */
 const MAX_HELD_COUNT = 4096;
 const MAX_HELD_BYTES = 64 << 20;
 /** The unread bytes of one route. It discards the messages beyond them. */
@@ -33,9 +34,14 @@ export class Route {
   /** Thrown once the buffer is empty. */
   error?: Error;
   hasOverflowed = false;
-  /** Its messages are acknowledged on arrival, until it has read them all. */
+  /** Its messages are evicted on arrival, until it has read them all. */
   isLagging = false;
+  expiredCount = 0;
+  /** The lost updates for which no read has failed yet. */
+  unreportedCount = 0;
   #byteCount = 0;
+  /** The cost of the kept claims, by their settlement beyond the limit. */
+  readonly #keptBytes = { evict: 0, reject: 0 };
   #readIds = new Set<string>();
   #earlierReadIds?: Set<string>;
   readonly #readers = new Set<() => void>();
@@ -62,6 +68,14 @@ export class Route {
     this.#byteCount -= size;
     this.isLagging &&= this.entries.length > 0;
     return message;
+  }
+
+  /** Keeps the claim of a taken message. Beyond a limit, it gets `settlement` instead. */
+  keepClaim(message: Message, settlement: "evict" | "reject"): void {
+    this.#keptBytes[settlement] += Math.max(computeSize(message), MAX_HELD_BYTES / MAX_HELD_COUNT);
+    if (this.#keptBytes[settlement] > MAX_HELD_BYTES) {
+      this.router.settleMessage(this.taskId, message, settlement);
+    }
   }
 
   /** Returns whether this is the first read. A lost lease or a replay repeats a message. */
@@ -129,29 +143,27 @@ export class Router {
     return [...(this.#routes.get(taskId) ?? [])].flatMap((route) => route.deref() ?? []);
   }
 
-  routeMessage(taskId: string, message: Message): void {
-    const { payload } = message;
-    const hasLength = typeof payload === "string" || payload instanceof Uint8Array;
-    const size = (hasLength ? payload : encodeJson([payload])).length + MESSAGE_OVERHEAD_BYTES;
-    this.#removeHeldMessage(taskId, message.id);
-    const held = this.#held.get(taskId) ?? new Map<string, Entry>();
-    this.#held.set(taskId, held.set(message.id, { message, size }));
-    this.#heldCount++;
-    this.#heldBytes += size;
-    for (const route of this.listRoutes(taskId)) {
-      route.addEntry({ message, size });
-      if (route.isLagging) this.settleTask(taskId, "acknowledge");
+  /** Rejects input that exceeds its route's buffer, which fails the task. */
+  routeInput(taskId: string, message: Message): void {
+    this.#holdMessage(taskId, message);
+    if (this.listRoutes(taskId).some((route) => route.hasOverflowed)) {
+      this.settleMessage(taskId, message, "reject");
     }
+  }
+
+  routeMessage(taskId: string, message: Message): void {
+    this.#holdMessage(taskId, message);
+    if (this.listRoutes(taskId).some((route) => route.isLagging)) this.settleTask(taskId, "evict");
     while (this.#heldCount > MAX_HELD_COUNT || this.#heldBytes > MAX_HELD_BYTES) {
       const [oldestId = ""] = this.#held.keys();
-      this.settleTask(oldestId, "acknowledge");
+      this.settleTask(oldestId, "evict");
       for (const route of this.listRoutes(oldestId)) route.isLagging = route.entries.length > 0;
     }
   }
 
-  acknowledgeMessage(taskId: string, message: Message): void {
+  settleMessage(taskId: string, message: Message, settlement: Settlement): void {
     if (this.#removeHeldMessage(taskId, message.id)) {
-      this.consumer.settleMessage(message, "acknowledge");
+      this.consumer.settleMessage(message, settlement);
     }
   }
 
@@ -190,6 +202,16 @@ export class Router {
     if (routes.size === 0) this.#routes.delete(taskId);
   }
 
+  #holdMessage(taskId: string, message: Message): void {
+    const size = computeSize(message);
+    this.#removeHeldMessage(taskId, message.id);
+    const held = this.#held.get(taskId) ?? new Map<string, Entry>();
+    this.#held.set(taskId, held.set(message.id, { message, size }));
+    this.#heldCount++;
+    this.#heldBytes += size;
+    for (const route of this.listRoutes(taskId)) route.addEntry({ message, size });
+  }
+
   #removeHeldMessage(taskId: string, messageId: string): boolean {
     const held = this.#held.get(taskId);
     const entry = held?.get(messageId);
@@ -200,4 +222,9 @@ export class Router {
     this.#heldBytes -= entry.size;
     return true;
   }
+}
+
+function computeSize({ payload }: Message): number {
+  const hasLength = typeof payload === "string" || payload instanceof Uint8Array;
+  return (hasLength ? payload : encodeJson([payload])).length + MESSAGE_OVERHEAD_BYTES;
 }

@@ -84,7 +84,7 @@ export class Server {
       this.#tasks.set(task.id, task);
       this.#waiting.push({ message, task });
     } else if (this.#tasks.has(context.id)) {
-      this.#router.routeMessage(context.id, message);
+      this.#router.routeInput(context.id, message);
     } else if (context.state === "canceled") {
       this.#consumer.settleMessage(message, "acknowledge");
     } else {

@@ -110,7 +110,8 @@ export class Task {
 
   /**
    * Returns the peer's next message, or nothing after a terminal state was sent or returned.
-   * Throws `TaskError` if a node ended the task.
+   * Throws `TaskError` if a node ended the task, and `ApiError` once if updates have expired or
+   * were evicted.
    */
   receiveUpdate(): Promise<Message | undefined> {
     return this.#readMessage(false);
@@ -178,10 +179,17 @@ export class Task {
   async #readMessage(maySkip: boolean): Promise<Message | undefined> {
     const route = this.#route;
     while (!this.#isFinished) {
+      if (route.unreportedCount > 0 && !maySkip) {
+        const cause =
+          `${route.unreportedCount} updates of task ${this.id} have expired or were evicted by ` +
+          "an earlier reader; read again for the remaining ones";
+        route.unreportedCount = 0;
+        throw new ApiError("not_found", cause);
+      }
       let message;
       const queryDelayMs = this.#queryTime - performance.now();
       if (!this.#isAwaitingAnswer() && (message = this.#deferredInputs.shift())) {
-        route.router.acknowledgeMessage(this.id, message);
+        route.router.settleMessage(this.id, message, "acknowledge");
       } else if (route.entries.length > 0) {
         // An answer can overtake the response that tells the question's id.
         if (this.#origin.request?.redelivered && this.#unconfirmedQuestionCount > 0) {
@@ -210,6 +218,7 @@ export class Task {
     const [{ replyTo }, hasAsked] = [message, this.#askedIds.size > 0];
     if (request && router.consumer.options.redeliver && !hasAsked && !replyTo) {
       this.#retainedIds.add(message.id);
+      this.#route.keepClaim(message, "evict");
       return message;
     }
     const isForeign = hasAsked && replyTo && !this.#askedIds.has(replyTo);
@@ -217,13 +226,17 @@ export class Task {
     if (replyTo) {
       this.#hasSkippedAnswer = isSkipped;
       // A skipped answer stays claimed, and is released with the unread input.
-      if (isSkipped) return undefined;
+      if (isSkipped) {
+        this.#route.keepClaim(message, "reject");
+        return undefined;
+      }
       this.#answeredCount = this.#askedIds.size;
     } else if (this.#hasSkippedAnswer && this.#isAwaitingAnswer() && !message.task?.state) {
       if (this.#deferredInputs.length < MAX_DEFERRED_COUNT) this.#deferredInputs.push(message);
+      else this.#route.keepClaim(message, "reject");
       return undefined;
     }
-    router.acknowledgeMessage(this.id, message);
+    router.settleMessage(this.id, message, "acknowledge");
     return message;
   }
 
@@ -234,6 +247,12 @@ export class Task {
   /** Returns the question or the result that the node keeps, unless updates precede it. */
   async #queryMessage(maySkip: boolean): Promise<Message | undefined> {
     const task = await this.#sender.tracker.fetchTask(this.id);
+    const newCount = (task.expired_count ?? 0) - this.#route.expiredCount;
+    if (newCount > 0) {
+      this.#route.expiredCount += newCount;
+      this.#route.unreportedCount += newCount;
+      return undefined;
+    }
     const pendingCount = (task.unread_count ?? 0) + (task.claimed_count ?? 0);
     if (this.#origin.isResumed && pendingCount > 0 && !task.has_owner) {
       // The ownership ended with the consumer's lease.

@@ -164,6 +164,8 @@ export interface TaskJson {
   claimed_count?: number;
   has_owner?: boolean;
   request_send_id?: string;
+  expired_count?: number;
+  evicted_count?: number;
   question?: MessageJson;
   result?: MessageJson;
 }

@@ -1,7 +1,8 @@
 //! Hands a task's messages to its handles.
 //!
 //! A message is acknowledged when a handle reads it, so that an unread one can go to another process.
-//! Beyond a limit, unread messages are acknowledged too, since their claims would stall other tasks.
+//! Beyond a limit, the reply queue evicts unread messages, since their claims would stall its other
+//! calls. A server keeps them, since the node gives their claims no slot.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::{Arc, Mutex};
@@ -11,7 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use crate::types::*;
 use crate::{Delivery, Error, Result, lock_mutex};
 
-/// The unread messages whose claims one consumer holds.
+/// The unread messages whose claims the reply queue holds, and the read ones whose claims a route keeps.
 const MAX_HELD_COUNT: usize = 4096;
 const MAX_HELD_BYTES: usize = 64 << 20;
 /// The unread bytes of one route. It discards the messages beyond them.
@@ -39,7 +40,7 @@ struct State {
 struct RouteSender {
     messages: mpsc::UnboundedSender<Buffered>,
     free_bytes: Arc<Semaphore>,
-    /// Its messages are acknowledged on arrival, until it has read them all.
+    /// Its messages are evicted on arrival, until it has read them all.
     is_lagging: bool,
 }
 
@@ -48,9 +49,14 @@ pub(crate) struct Route {
     pub router: Router,
     pub task_id: TaskId,
     pub request_send_id: Option<SendId>,
+    pub expired_count: u64,
+    /// The lost updates for which no read has failed yet.
+    pub unreported_count: u64,
     messages: mpsc::UnboundedReceiver<Buffered>,
     /// The next message, or the error that follows the last one.
     first: Option<Buffered>,
+    /// The cost of the kept claims, by their settlement beyond the limit.
+    kept_bytes: HashMap<Settlement, usize>,
 }
 
 impl Router {
@@ -66,7 +72,16 @@ impl Router {
         if state.error.is_none() {
             state.routes.entry(task_id).or_default().push(sender);
         }
-        Route { router: self.clone(), task_id, request_send_id, messages, first: None }
+        Route {
+            router: self.clone(),
+            task_id,
+            request_send_id,
+            messages,
+            first: None,
+            kept_bytes: HashMap::new(),
+            expired_count: 0,
+            unreported_count: 0,
+        }
     }
 
     /// The task's present routes get no further message.
@@ -78,6 +93,17 @@ impl Router {
         lock_mutex(&self.0).routes.contains_key(&task_id)
     }
 
+    /// Rejects input that exceeds its route's buffer, which fails the task.
+    pub fn route_input(&self, task_id: TaskId, delivery: Delivery) {
+        let state = &mut *lock_mutex(&self.0);
+        let mut has_overflowed = false;
+        for route in state.routes.get_mut(&task_id).into_iter().flatten() {
+            route.add_message(&delivery.message);
+            has_overflowed |= route.free_bytes.is_closed();
+        }
+        if has_overflowed { delivery.reject() } else { state.hold_delivery(task_id, delivery) }
+    }
+
     pub fn route_delivery(&self, task_id: TaskId, delivery: Delivery) {
         let state = &mut *lock_mutex(&self.0);
         let mut is_lagging = false;
@@ -86,13 +112,13 @@ impl Router {
             is_lagging |= route.is_lagging;
         }
         if is_lagging {
-            return drop(delivery.acknowledge());
+            return delivery.guard.settle(Settlement::Evict);
         }
         state.hold_delivery(task_id, delivery);
         while (state.held_count > MAX_HELD_COUNT || state.held_bytes > MAX_HELD_BYTES)
             && let Some(&oldest_id) = state.arrivals.values().next()
         {
-            while state.settle_first(oldest_id, Settlement::Acknowledge, |_| true).is_some() {}
+            while state.settle_first(oldest_id, Settlement::Evict, |_| true).is_some() {}
             for route in state.routes.get_mut(&oldest_id).into_iter().flatten() {
                 route.is_lagging = true;
             }
@@ -180,6 +206,16 @@ impl Route {
         }
         let own_error = || self.first.as_ref()?.as_ref().err().cloned();
         self.router.get_error().or_else(own_error).map_or(Ok(()), Err)
+    }
+
+    /// Keeps the claim of a message that was taken. Beyond a limit, it gets `settlement` instead.
+    pub fn keep_claim(&mut self, message: &ReceivedMessage, settlement: Settlement) {
+        let kept_bytes = self.kept_bytes.entry(settlement).or_default();
+        *kept_bytes += compute_size(message).max(MAX_HELD_BYTES / MAX_HELD_COUNT);
+        if *kept_bytes > MAX_HELD_BYTES {
+            lock_mutex(&self.router.0)
+                .settle_first(self.task_id, settlement, |held| held.id == message.id);
+        }
     }
 
     pub fn has_message(&self) -> bool {

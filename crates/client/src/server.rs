@@ -244,12 +244,12 @@ impl Dispatcher {
             return self.waiting.push_back((delivery, Some(task)));
         }
         if self.tasks.contains_key(&id) {
-            self.router.route_delivery(id, delivery);
+            self.router.route_input(id, delivery);
         } else if self.released_task_ids.contains(&id) && state.is_none() {
             delivery.release();
         } else if self.router.has_route(id) {
             // A detached handle has outlived its handler.
-            self.router.route_delivery(id, delivery);
+            self.router.route_input(id, delivery);
             self.router.settle_task(id, Settlement::Acknowledge, |_| true);
         } else if is_input(&delivery.message) {
             // Input for a handler that no longer runs is rejected, which fails an open task.

@@ -186,7 +186,8 @@ impl Task {
     }
 
     /// Returns the peer's next message, or `None` after a terminal state was sent or returned.
-    /// It yields [`Error::Failed`] if a node ended the task. Cancel safe.
+    /// It yields [`Error::Failed`] if a node ended the task, and once the code `not_found` if updates
+    /// have expired or were evicted. Cancel safe.
     pub async fn receive_update(&self) -> Result<Option<ReceivedMessage>> {
         self.read_message(false).await
     }
@@ -295,6 +296,15 @@ impl Task {
         reader: &mut Reader,
         may_skip: bool,
     ) -> Result<Option<ReceivedMessage>> {
+        if reader.route.unreported_count > 0 && !may_skip {
+            let count = std::mem::take(&mut reader.route.unreported_count);
+            let message = format!(
+                "{count} updates of task {} have expired or were evicted by an earlier reader; \
+                 read again for the remaining ones",
+                self.0.id
+            );
+            return Err(ApiError::new(ErrorCode::NotFound, message).into());
+        }
         if let Some(message) = self.take_deferred_input() {
             return Ok(Some(message));
         }
@@ -324,7 +334,8 @@ impl Task {
             // An answer can overtake the response that tells the question's id.
             self.0.unconfirmed_questions.closed().await;
         }
-        Ok(reader.route.take_message().filter(|message| self.accept_message(message)))
+        let message = reader.route.take_message();
+        Ok(message.filter(|message| self.accept_message(&mut reader.route, message)))
     }
 
     fn take_deferred_input(&self) -> Option<ReceivedMessage> {
@@ -341,12 +352,13 @@ impl Task {
     ///
     /// With `redeliver`, input that precedes a worker's first question stays claimed until the handler
     /// ends, so that the next attempt gets it too. That attempt asks again, and skips earlier answers.
-    fn accept_message(&self, message: &ReceivedMessage) -> bool {
+    fn accept_message(&self, route: &mut Route, message: &ReceivedMessage) -> bool {
         let mut questions = lock_mutex(&self.0.questions);
         let Questions { asked_ids, retained_ids, .. } = &mut *questions;
         let redelivers = matches!(self.0.origin, Origin::Worker { redelivers: true, .. });
         if redelivers && asked_ids.is_empty() && message.reply_to.is_none() {
             retained_ids.insert(message.id);
+            route.keep_claim(message, Settlement::Evict);
             return true;
         }
         let is_accepted = !matches!(self.0.origin, Origin::Worker { is_redelivered: true, .. })
@@ -363,12 +375,16 @@ impl Task {
         {
             if questions.deferred_inputs.len() < MAX_DEFERRED_COUNT {
                 questions.deferred_inputs.push_back(message.clone());
+            } else {
+                route.keep_claim(message, Settlement::Reject);
             }
             return false;
         }
         // A skipped answer stays claimed, and is released with the unread input.
         if is_accepted {
             self.0.router.acknowledge_message(self.0.id, message.id);
+        } else {
+            route.keep_claim(message, Settlement::Reject);
         }
         is_accepted
     }
@@ -391,6 +407,11 @@ impl Task {
             }
             result => result?,
         };
+        if task.info.expired_count > reader.route.expired_count {
+            reader.route.unreported_count += task.info.expired_count - reader.route.expired_count;
+            reader.route.expired_count = task.info.expired_count;
+            return Ok(None);
+        }
         let pending_count = task.unread_count + task.claimed_count;
         if let Origin::Resumed { consumer } = &self.0.origin
             && pending_count > 0

@@ -17,7 +17,7 @@ from ._lease import LeaseKeeper
 from ._transport import MAX_BATCH_ITEMS, POLL_WAIT_MS, Backoff, Transport
 from ._types import JsonObject, Message, ServeOptions, to_milliseconds
 
-Settlement: TypeAlias = Literal["acknowledge", "release", "reject"]
+Settlement: TypeAlias = Literal["acknowledge", "release", "reject", "evict"]
 _Key: TypeAlias = tuple[str, str, str | None, int]
 _KEY_FIELDS = ("sender", "id", "send_id", "restart_count")
 

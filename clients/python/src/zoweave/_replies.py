@@ -101,6 +101,8 @@ class ReplyQueue(Router):
         )
         route = self.add_route(task["id"])
         route.request_send_id = task.get("request_send_id")
+        route.expired_count = task.get("expired_count", 0)
+        route.unreported_count = route.expired_count + task.get("evicted_count", 0)
         self._handle_unrouted_messages(("task", task["id"]))
         return route
 

@@ -1,11 +1,12 @@
 """Hands a task's messages to its handles.
 
 A message is acknowledged when a handle reads it, so that an unread one can go to another process.
-Beyond a limit, unread messages are acknowledged too, since their claims would stall other tasks.
+Beyond a limit, the reply queue evicts unread messages, since their claims would stall its other
+calls. A server keeps them, since the node gives their claims no slot.
 """
 
 import asyncio
-from collections import OrderedDict, deque
+from collections import Counter, OrderedDict, deque
 from collections.abc import Callable
 from weakref import WeakSet, WeakValueDictionary
 
@@ -14,7 +15,7 @@ from ._errors import ApiError
 from ._transport import MAX_BATCH_ITEMS
 from ._types import Message
 
-# The unread messages whose claims one consumer holds.
+# The unread messages whose claims the reply queue holds, and the read ones that a route keeps.
 _MAX_HELD_COUNT = 4096
 _MAX_HELD_BYTES = 64 << 20
 # The unread bytes of one route. It discards the messages beyond them.
@@ -38,8 +39,13 @@ class Route:
         self.has_changed = asyncio.Event()
         self.has_overflowed = False
         self.is_lagging = False
-        """Its messages are acknowledged on arrival, until it has read them all."""
+        """Its messages are evicted on arrival, until it has read them all."""
+        self.expired_count = 0
+        self.unreported_count = 0
+        """The lost updates for which no read has failed yet."""
         self._byte_count = 0
+        # The cost of the kept claims, by their settlement beyond the limit.
+        self._kept_bytes: Counter[Settlement] = Counter()
         self._read_ids: OrderedDict[str, None] = OrderedDict()
         # Keeps the router's entry alive.
         self._siblings = siblings
@@ -59,6 +65,13 @@ class Route:
         self._byte_count -= size
         self.is_lagging &= bool(self.messages)
         return message
+
+    def keep_claim(self, message: Message, settlement: Settlement) -> None:
+        """Keeps the claim of a taken message. Beyond a limit, it gets settlement instead."""
+        min_size = _MAX_HELD_BYTES // _MAX_HELD_COUNT
+        self._kept_bytes[settlement] += max(_compute_size(message), min_size)
+        if self._kept_bytes[settlement] > _MAX_HELD_BYTES:
+            self.router.settle_message(self.task_id, message, settlement)
 
     def record_read(self, message: Message) -> bool:
         """Returns whether this is the first read. A lost lease or a replay repeats a message."""
@@ -94,28 +107,25 @@ class Router:
             route.messages.clear()
             route.set_error(ApiError("task_ended", f"a later handler has task {task_id}"))
 
+    def route_input(self, task_id: str, message: Message) -> None:
+        """Rejects input that exceeds its route's buffer, which fails the task."""
+        self._hold_message(task_id, message)
+        if any(route.has_overflowed for route in self._routes.get(task_id, ())):
+            self.settle_message(task_id, message, "reject")
+
     def route_message(self, task_id: str, message: Message) -> None:
-        payload = message.payload
-        size = (
-            len(payload if isinstance(payload, bytes) else str(payload)) + _MESSAGE_OVERHEAD_BYTES
-        )
-        self._remove_held_message(task_id, message.id)
-        self._held.setdefault(task_id, {})[message.id] = (message, size)
-        self._held_count += 1
-        self._held_bytes += size
-        for route in self._routes.get(task_id, ()):
-            route.add_message(message, size)
-            if route.is_lagging:
-                self.settle_task(task_id, "acknowledge")
+        self._hold_message(task_id, message)
+        if any(route.is_lagging for route in self._routes.get(task_id, ())):
+            self.settle_task(task_id, "evict")
         while self._held_count > _MAX_HELD_COUNT or self._held_bytes > _MAX_HELD_BYTES:
             oldest_id = next(iter(self._held))
-            self.settle_task(oldest_id, "acknowledge")
+            self.settle_task(oldest_id, "evict")
             for route in self._routes.get(oldest_id, ()):
                 route.is_lagging = bool(route.messages)
 
-    def acknowledge_message(self, task_id: str, message: Message) -> None:
+    def settle_message(self, task_id: str, message: Message, settlement: Settlement) -> None:
         if self._remove_held_message(task_id, message.id):
-            self.consumer.settle_message(message, "acknowledge")
+            self.consumer.settle_message(message, settlement)
 
     def settle_task(
         self, task_id: str, settlement: Settlement, is_selected: Callable[[Message], bool] = bool
@@ -138,6 +148,15 @@ class Router:
                 route.messages = deque(item for item in route.messages if item[0].id not in held)
         self._held.clear()
 
+    def _hold_message(self, task_id: str, message: Message) -> None:
+        size = _compute_size(message)
+        self._remove_held_message(task_id, message.id)
+        self._held.setdefault(task_id, {})[message.id] = (message, size)
+        self._held_count += 1
+        self._held_bytes += size
+        for route in self._routes.get(task_id, ()):
+            route.add_message(message, size)
+
     def _remove_held_message(self, task_id: str, message_id: str) -> bool:
         entry = self._held.get(task_id, {}).pop(message_id, None)
         if entry:
@@ -146,3 +165,8 @@ class Router:
             if not self._held[task_id]:
                 del self._held[task_id]
         return entry is not None
+
+
+def _compute_size(message: Message) -> int:
+    payload = message.payload
+    return len(payload if isinstance(payload, bytes) else str(payload)) + _MESSAGE_OVERHEAD_BYTES

@@ -102,7 +102,7 @@ class AsyncServer:
             task = self._tasks[context["id"]] = WorkerTask(self._sender, route, message)
             self._waiting.append((message, task))
         elif context["id"] in self._tasks:
-            self._router.route_message(context["id"], message)
+            self._router.route_input(context["id"], message)
         elif context["id"] in self._released_task_ids and context["state"] != "canceled":
             self._consumer.settle_message(message, "release")
         else:

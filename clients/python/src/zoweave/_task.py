@@ -72,7 +72,8 @@ class AsyncTask:
     async def receive_update(self) -> Message | None:
         """Returns the peer's next message, or None after a terminal state was sent or returned.
 
-        Raises TaskError if a node ended the task.
+        Raises TaskError if a node ended the task, and ApiError once if updates have expired or
+        were evicted.
         """
         return await anext(self, None)
 
@@ -101,6 +102,13 @@ class AsyncTask:
         route = self._route
         while not self.is_finished:
             route.has_changed.clear()
+            if route.unreported_count and not may_skip:
+                count, route.unreported_count = route.unreported_count, 0
+                raise ApiError(
+                    "not_found",
+                    f"{count} updates of task {self.id} have expired or were evicted by an earlier"
+                    " reader; read again for the remaining ones",
+                )
             if self._has_readable_message():
                 message = await self._take_message()
             elif route.error and not (may_skip and route.has_overflowed):
@@ -125,12 +133,16 @@ class AsyncTask:
 
     async def _take_message(self) -> Message | None:
         message = self._route.take_message()
-        self._route.router.acknowledge_message(self.id, message)
+        self._route.router.settle_message(self.id, message, "acknowledge")
         return message
 
     async def _query_message(self, may_skip: bool) -> Message | None:
         """Returns the question or the result that the node keeps, unless updates precede it."""
         task = await self._sender.tracker.fetch_task(self.id)
+        if (new_count := task.get("expired_count", 0) - self._route.expired_count) > 0:
+            self._route.expired_count += new_count
+            self._route.unreported_count += new_count
+            return None
         has_ended = task["state"] in TERMINAL_STATES
         pending_count = task.get("unread_count", 0) + task.get("claimed_count", 0)
         if self._is_resumed and pending_count and not task.get("has_owner"):
@@ -249,6 +261,7 @@ class WorkerTask(AsyncTask):
         message = self._deferred_inputs.pop(0) if self._has_due_input() else route.take_message()
         if route.router.consumer.redelivers and not (self._asked_ids or message.reply_to):
             self._retained_ids.add(message.id)
+            route.keep_claim(message, "evict")
             return message
         is_foreign = (
             self._asked_ids and message.reply_to and message.reply_to not in self._asked_ids
@@ -257,13 +270,16 @@ class WorkerTask(AsyncTask):
             self._has_skipped_answer = bool(self._is_redelivered and is_foreign)
             if self._has_skipped_answer:
                 # It stays claimed, and is released with the unread input.
+                route.keep_claim(message, "reject")
                 return None
             self._answered_count = len(self._asked_ids)
         elif self._has_skipped_answer and self._is_awaiting_answer() and not message.task_state:
             if len(self._deferred_inputs) < _MAX_DEFERRED_COUNT:
                 self._deferred_inputs.append(message)
+            else:
+                route.keep_claim(message, "reject")
             return None
-        route.router.acknowledge_message(self.id, message)
+        route.router.settle_message(self.id, message, "acknowledge")
         return message
 
     def _settle_unread_messages(self) -> None:

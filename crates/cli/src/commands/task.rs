@@ -6,7 +6,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde::Deserialize;
 use serde::de::value::{Error as NameError, StrDeserializer};
 use zoweave_client::types::{
-    MessageId, Name, OpenTaskRequest, SendId, TaskId, TaskInfo, TaskState, UpdateTaskRequest,
+    ErrorCode, MessageId, Name, OpenTaskRequest, SendId, TaskId, TaskInfo, TaskState,
+    UpdateTaskRequest,
 };
 use zoweave_client::{Agent, Client, Task, generate_name, to_milliseconds};
 use zoweave_runtime::process::listen_for_stop_signal;
@@ -201,7 +202,15 @@ async fn follow_task(
 ) -> Result<()> {
     let print_updates = async {
         let mut state = TaskState::Submitted;
-        while let Some(message) = task.receive_update().await? {
+        loop {
+            let message = match task.receive_update().await {
+                Err(error) if error.code() == Some(ErrorCode::NotFound) => {
+                    eprintln!("{error}.");
+                    task.receive_update().await?
+                }
+                result => result?,
+            };
+            let Some(message) = message else { break };
             print_message(output, &message)?;
             state = message.task_state().unwrap_or(state);
         }

@@ -232,6 +232,9 @@ pub enum Settlement {
     /// The handler failed. The message becomes a dead letter, and the sender's outcome is
     /// `failed: rejected` with `may_have_been_processed`.
     Reject,
+    /// As `acknowledge`, for a task's update that a process which continues the task would still need.
+    /// The task counts it in `evicted_count`, and its request is no longer redelivered.
+    Evict,
 }
 
 /// Ends claims. The call can be repeated. The response has one status per message.

@@ -123,6 +123,12 @@ pub struct TaskInfo {
     /// Distinguishes the tasks that share `id`. Absent in events, and for a task of version 0.1 or 0.2.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub request_send_id: Option<SendId>,
+    /// How many of the peer's updates have expired unread, apart from the result. Absent in events.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub expired_count: u64,
+    /// How many of the peer's updates were settled with `evict`, apart from the result. Absent in events.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub evicted_count: u64,
 }
 
 /// A task, and what a process needs to continue it without having read its earlier messages.

@@ -15,10 +15,11 @@ use zoweave_runtime::RequestId;
 use zoweave_runtime::scheduling::{Backoff, Waiters};
 
 use super::tables::{FINISHED, InboxKey, InboxMessage, State};
+use super::task_results::record_lost_update;
 use super::{Inbox, queue_outcome};
 use crate::identity::Agent;
 use crate::messaging::services::Services;
-use crate::messaging::tasks::{has_refused_failure, record_attempt};
+use crate::messaging::tasks::{get_lost_updates, has_refused_failure, record_attempt};
 
 /// How long a call waits for the hub. It covers a rotation or a quick restart of the hub.
 pub(super) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -230,7 +231,12 @@ impl Inbox {
     fn end_expired_claim(&mut self, services: &mut Services, key: InboxKey) {
         let Some(mut message) = self.get_unfinished(services.store(), key) else { return };
         let State::Claimed { lease, consumer } = message.state.clone() else { return };
-        if !lease.redeliver {
+        // The next attempt would run without that input.
+        let has_evicted_input = message.task_context.is_some_and(|task| {
+            !message.is_task_update()
+                && get_lost_updates(services.store(), (key.agent, task.id)).evicted_count > 0
+        });
+        if !lease.redeliver || has_evicted_input {
             return self.move_to_dead_letters(
                 services,
                 key,
@@ -306,10 +312,14 @@ impl Inbox {
                 && has_refused_failure(services.store(), (key.agent, task.id))
         });
         match settlement {
-            Settlement::Acknowledge if has_failed => {
+            Settlement::Acknowledge | Settlement::Evict if has_failed => {
                 self.move_to_dead_letters(services, key, message, FailureReason::Rejected)
             }
             Settlement::Acknowledge => self.acknowledge_message(services, key, message),
+            Settlement::Evict => {
+                record_lost_update(services, key, &message, |counts| counts.evicted_count += 1);
+                self.acknowledge_message(services, key, message)
+            }
             Settlement::Release => {
                 self.return_to_stream(services, key, &mut message, State::Queued)
             }
@@ -334,9 +344,8 @@ fn repeat_settlement(
     };
     queue_outcome(services, key, finished);
     match (settlement, finished.result.map_err(|failure| failure.reason)) {
-        (Settlement::Acknowledge, Ok(())) | (Settlement::Reject, Err(FailureReason::Rejected)) => {
-            SettleStatus::Confirmed
-        }
+        (Settlement::Acknowledge | Settlement::Evict, Ok(()))
+        | (Settlement::Reject, Err(FailureReason::Rejected)) => SettleStatus::Confirmed,
         _ => SettleStatus::NotClaimed,
     }
 }

@@ -1,8 +1,8 @@
 //! Keeps each task's result or open question readable after its message is finished, for a requester
 //! that restarts. Beyond their quota, those with the earliest deadline are evicted.
 
-use zoweave_client::types::{ApiError, ErrorCode, ReceivedMessage, TaskDetails};
-use zoweave_protocol::MessageId;
+use zoweave_client::types::{ApiError, ErrorCode, ReceivedMessage, TaskContext, TaskDetails};
+use zoweave_protocol::{MessageId, TaskState};
 use zoweave_runtime::Store;
 use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::store::StoreError;
@@ -14,8 +14,9 @@ use super::tables::{
     DEAD_LETTERS, InboxKey, InboxMessage, ResultKey, TASK_RESULT_EXPIRY, TASK_RESULTS, TaskStream,
     delete_body, try_read_body,
 };
+use super::task_effects::belongs_to_other_task;
 use crate::messaging::services::Services;
-use crate::messaging::tasks::{self, Task, TaskKey};
+use crate::messaging::tasks::{self, LostUpdates, Task, TaskKey, change_lost_updates};
 
 impl Inbox {
     pub fn describe_task(
@@ -104,6 +105,23 @@ impl Inbox {
             })?;
         let body = try_read_body(store, &message).transpose()?;
         body.map(|body| build_received_message(services, key, &message, body)).transpose()
+    }
+}
+
+/// Applies `change` to the counts of the task of `message`, if that is an update which the task does
+/// not keep as its result.
+pub(super) fn record_lost_update(
+    services: &mut Services,
+    key: InboxKey,
+    message: &InboxMessage,
+    change: fn(&mut LostUpdates),
+) {
+    let is_result = |task: &TaskContext| task.state.is_some_and(TaskState::is_terminal);
+    if let Some(task) = message.task_context.filter(|task| !is_result(task))
+        && message.is_task_update()
+        && !belongs_to_other_task(services, key, message)
+    {
+        change_lost_updates(services.store_mut(), (key.agent, task.id), change);
     }
 }
 

@@ -341,8 +341,12 @@ impl Inbox {
     ) -> Option<(InboxKey, InboxMessage)> {
         let consumer = self.consumers.get(name).filter(|consumer| consumer.covers(stream.agent))?;
         let max_in_flight = consumer.poll?.max_in_flight;
+        let role = services.tasks.get_open_role(stream.key());
+        // The unread input of one task must not stop the handlers of others.
         let is_exempt = (self.task_routes.get_owner(stream)?.may_overtake || max_in_flight == 0)
-            && consumer.claims.len() < max_in_flight + MAX_BATCH_ITEMS;
+            && (consumer.claims.len() < max_in_flight + MAX_BATCH_ITEMS
+                || (role == Some(TaskRole::Worker)
+                    && self.task_routes.iter_claimed(stream).count() < MAX_BATCH_ITEMS));
         let (key, status) = self.task_routes.iter_unclaimed(stream).next()?;
         let is_allowed = match status {
             UpdateStatus::AwaitingOwner => is_exempt || consumer.has_demand_for(key.agent),
@@ -352,7 +356,6 @@ impl Inbox {
             return None;
         }
         let message = self.get_unfinished(services.store(), key)?;
-        let role = services.tasks.get_open_role(stream.key());
         let is_claimable = match message.state {
             // A worker's cancellation must not end the task before its earlier updates arrive.
             _ if message.ordinal.is_none() && role == Some(TaskRole::Requester) => false,

@@ -17,6 +17,7 @@ use super::Inbox;
 use super::claim_markers::{find_lost_failure, is_still_released};
 use super::logged_claims::may_have_lost_claim;
 use super::tables::{ABANDONED_BELOW, InboxKey, InboxMessage, UNFINISHED};
+use super::task_results::record_lost_update;
 use crate::contacts;
 use crate::messaging::services::Services;
 
@@ -145,6 +146,9 @@ impl Inbox {
                 true => self.finish_message(services, key, message, Ok(())),
                 false => self.move_to_dead_letters(services, key, message, reason),
             };
+        }
+        if reason == FailureReason::Expired {
+            record_lost_update(services, key, &message, |counts| counts.expired_count += 1);
         }
         let failure = message.build_failure(reason);
         self.finish_message(services, key, message, Err(failure));

@@ -7,6 +7,7 @@
 mod attempts;
 mod commands;
 mod confirmations;
+mod lost_updates;
 pub mod migrations;
 mod questions;
 mod request_sends;
@@ -31,6 +32,8 @@ pub(super) use self::attempts::{
     record_request_end,
 };
 pub(super) use self::commands::TaskCommands;
+use self::lost_updates::delete_lost_updates;
+pub(super) use self::lost_updates::{LostUpdates, change_lost_updates, get_lost_updates};
 use self::request_sends::delete_request_send_id;
 pub(super) use self::request_sends::{get_request_send_id, has_other_request, set_request_send_id};
 use super::expiry::{ExpiryIndex, MAX_CHECK_INTERVAL};
@@ -76,13 +79,27 @@ pub(super) struct Task {
 
 impl Task {
     pub fn describe_task(&self, store: &Store, key: TaskKey) -> TaskInfo {
-        TaskInfo { request_send_id: get_request_send_id(store, key), ..self.to_info(key.1) }
+        let LostUpdates { expired_count, evicted_count } = get_lost_updates(store, key);
+        let request_send_id = get_request_send_id(store, key);
+        TaskInfo { request_send_id, expired_count, evicted_count, ..self.to_info(key.1) }
     }
 
     fn to_info(&self, id: TaskId) -> TaskInfo {
         let Self { role, peer, state, reason, deadline, .. } = *self;
         let (agent, queue) = (self.agent_name.clone(), self.queue.clone());
-        TaskInfo { agent, id, role, peer, state, queue, reason, deadline, request_send_id: None }
+        TaskInfo {
+            agent,
+            id,
+            role,
+            peer,
+            state,
+            queue,
+            reason,
+            deadline,
+            request_send_id: None,
+            expired_count: 0,
+            evicted_count: 0,
+        }
     }
 
     /// Returns the reason for which this node, and not an application, ended the task.
@@ -115,6 +132,7 @@ fn delete_task(store: &mut Store, key: TaskKey) {
     store.delete(&TASKS, &key);
     delete_request_send_id(store, key);
     delete_attempts(store, key);
+    delete_lost_updates(store, key);
 }
 
 pub(super) struct Tasks {
@@ -412,6 +430,7 @@ impl Tasks {
         store.put(&TASKS, &key, &task);
         store.put(&OPEN_TASKS, &key, &());
         delete_attempts(store, key);
+        delete_lost_updates(store, key);
         self.expiry.insert_urgent(store, task.run_time_deadline.unwrap_or(retained_until), key);
         self.by_deadline.insert((task.deadline, key));
         context.publish(EventData::Task(task.to_info(key.1)));

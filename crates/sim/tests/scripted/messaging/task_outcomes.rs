@@ -277,3 +277,17 @@ fn failure_without_attempt_ends_a_redelivered_task_only_at_its_settlement() {
         assert_task_ended(&mut simulation, &alice, tasks[0], expected);
     }
 }
+
+#[test]
+fn task_with_evicted_input_fails_instead_of_a_redelivery() {
+    let (mut simulation, alice, _, tasks) = start_with_requests(1);
+    let old = &mut PollRequest { redeliver: true, ..create_consumer("old", 1) };
+    poll_inbox(&mut simulation, old);
+    transmit_update(&mut simulation, &alice, tasks[0], None, "input");
+    let input = poll_inbox(&mut simulation, old).remove(0);
+    settle_message(&mut simulation, old, Settlement::Evict, &input);
+    simulation.run_for(2 * LEASE);
+
+    assert_eq!(poll_payloads(&mut simulation, &mut create_consumer("new", 1)), "");
+    assert_task_ended(&mut simulation, &alice, tasks[0], Err(FailureReason::OutcomeUnknown));
+}
