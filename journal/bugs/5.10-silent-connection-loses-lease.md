@@ -31,3 +31,7 @@ Up to 12 open renewals per consumer while its node does not answer.
 
 A Python handler that holds the GIL for longer than `lease`, in one call of an extension, stops the renewals, and its
 message fails as `outcome_unknown`.
+
+No thread of that process can run meanwhile, so the node sees exactly what it sees of a stopped or hung worker, whose lease must expire.
+Renewing from a child process was considered and not built: it would also renew for a deadlocked parent, and the library cannot assume
+that it may start an interpreter. Such a handler needs a `lease` above its longest call.

@@ -29,3 +29,10 @@ A new frame. In the first minute after an attach, each sender's first task waits
 ## Remaining
 
 A canceled task still starts if its cancellation waits behind a full inbox or over a minute of backlog, or has not reached the worker's hub (`cancellation_behind_a_full_inbox_prevents_the_offer`).
+
+No fix can cover a cancellation that is in transit. In one history the requester has canceled and that message is delayed, and in the
+other it has not canceled. The worker's node has received the same, and must offer the request in the second.
+
+Behind a full inbox it is the same history at the node, since the cancellation follows messages that the node has refused. Waiting for
+it is a deadlock, because only offering the request frees space. A cancellation outside its stream's order would fix that case; it
+changes the hubs' mailboxes and was not attempted.

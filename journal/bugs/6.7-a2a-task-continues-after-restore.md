@@ -37,3 +37,8 @@ on an unknown task makes one lookup at each node.
 
 A task continues if both nodes are restored to backups that predate it and both gateways restart, or if the restore comes after
 `--timeout` or after 16,384 later unfinished tasks.
+
+The first case has no fix in the gateways. In one history this agent started the task, and both restores erased that. In the other,
+the same restores happened, and a direct client of the A2A agent started the task. Both nodes and both gateways have the same state, and
+the agent gives the same answers. The second task must continue (`test_restore_of_a_subscriber_does_not_cancel_the_task`). The other two
+cases bound the nodes' open tasks, since a client need never end or read its A2A task.

@@ -36,3 +36,7 @@ After a kill and a restart, calls can wait 20 s for a slot.
 
 Unless a running `expose` sees a killed `connect` restart at the same listen address, its streams keep their slots until they end or
 reach `--timeout`.
+
+`expose` cannot do better without cutting live streams. In one history a connector was killed and another started at a new address. In
+the other, the first is a replica that is paused or whose client reads slowly. `expose` receives the same frames, and no acknowledgement
+of a probe, in both, and closing the stream in the second was bug 16.3.
