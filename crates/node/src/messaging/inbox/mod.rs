@@ -46,6 +46,7 @@ use zoweave_runtime::{RequestId, Store, Timers};
 
 use self::accounts::{Accounts, build_finished_account};
 use self::claim_ahead::ConfirmationTimer;
+use self::claim_markers::UnreportedReleases;
 pub(super) use self::claim_markers::list_outcome_markers;
 pub use self::claims::read_claims;
 use self::consumers::{Claim, Consumers};
@@ -94,6 +95,7 @@ pub(super) struct Inbox {
     confirmation_timer: ConfirmationTimer,
     /// The unfinished messages that were dead letters.
     retried_messages: BTreeSet<InboxKey>,
+    pub unreported_releases: UnreportedReleases,
     consumers: Consumers,
     settlements: Settlements,
     overdue_settlements: OverdueSettlements,
@@ -136,6 +138,7 @@ impl Inbox {
             claim_collections: ClaimCollections::default(),
             confirmation_timer: ConfirmationTimer::default(),
             retried_messages: BTreeSet::new(),
+            unreported_releases: UnreportedReleases::default(),
             consumers: Consumers::default(),
             settlements: Settlements::default(),
             overdue_settlements: OverdueSettlements::default(),
@@ -210,6 +213,7 @@ impl Inbox {
 
     pub fn handle_attach(&mut self, services: &mut Services, agent: AgentId) {
         self.mailbox_barriers.reset_barriers(agent, services.now().monotonic);
+        self.unreported_releases.handle_attach(services, agent);
         // A report of an earlier epoch may have been lost, although a later version is confirmed.
         for key in self.consumers.list_claims(agent) {
             if let Some(message) = self.get_unfinished(services.store(), key) {
