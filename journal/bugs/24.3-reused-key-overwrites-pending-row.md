@@ -1,6 +1,6 @@
 # 24.3 A reused key overwrites a pending row, and cuts its stream
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -18,7 +18,7 @@ A cutoff makes an expiry final before the scan of the expiry index moves the row
 
 ## Fix
 
-None yet. `find_earlier_outcome` must finish the pending row before it deletes the outcome.
+`find_earlier_outcome` finishes the pending row before it deletes the outcome.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # 24.4 An open poll does not get the claims of an unblocked sender
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -16,7 +16,7 @@ A consumer's claims were withheld because their sender was blocked. After the bl
 
 ## Fix
 
-None yet. It must schedule all consumers.
+It schedules all consumers, which costs one pass over their offers per changed rule.
 
 ## Tests
 

@@ -193,7 +193,7 @@ impl Identity {
         let proof = session.owner_proof_state.and(session.presigned_owner_proof.as_deref())?;
         links.get_home_link(state.home_hub)?;
         (state.tip.sequence_number == 0 && !self.may_have_lost_rotations(store, id))
-            .then(|| proof.clone())
+            .then_some(*proof)
     }
 
     /// Whether both the node and its group may have lost events. Only an ordinary one cannot fork then.

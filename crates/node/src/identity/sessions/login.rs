@@ -79,7 +79,7 @@ impl Sessions {
         let proofs = parallel::map(&drafts, |draft| {
             let prove_key = |key| KeyProof::new(key, draft.link.binding, draft.id, draft.tip);
             let owner_proof = draft.owner_key.as_ref().map(prove_key);
-            (prove_key(&draft.key), owner_proof.or_else(|| draft.owner_proof.clone()))
+            (prove_key(&draft.key), owner_proof.or(draft.owner_proof))
         });
         let mut logins = LinkBatches::default();
         for (draft, (proof, new_owner_proof)) in drafts.into_iter().zip(proofs) {

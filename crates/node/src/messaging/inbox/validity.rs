@@ -88,6 +88,8 @@ impl Inbox {
             for name in self.consumers.list_names() {
                 self.release_unseen_claims(services, &name, agent);
             }
+            // A withheld claim may pass the check now.
+            self.consumers.schedule_all();
             match agent {
                 Some(agent) => self.sweeps.start_sweep(agent),
                 None => self.accounts.recipients.keys().for_each(|id| self.sweeps.start_sweep(*id)),

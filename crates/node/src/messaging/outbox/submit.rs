@@ -19,7 +19,7 @@ use super::accounts::{OUTBOX_QUOTA, build_outcome_account};
 use super::clock_correction::{compute_max_accepted_expiry, may_hubs_refuse};
 use super::expiration::{MIN_OUTCOME_RETENTION, MessageRecord, delete_outcome};
 use super::stream::StreamKey;
-use super::tables::{BODIES, FINISHED, FinishedMessage, PendingMessage};
+use super::tables::{BODIES, FINISHED, FinishedMessage, PENDING, PendingMessage};
 use crate::messaging::inbox::{find_answered_expiry, is_claimed};
 use crate::messaging::services::Services;
 use crate::messaging::tasks::{get_request_send_id, set_request_send_id};
@@ -176,6 +176,10 @@ impl Outbox {
             let is_unprocessed =
                 finished.result.is_err_and(|failure| !failure.may_have_been_processed);
             if !submission.is_retry || !has_same_content || is_unprocessed {
+                // A cutoff has made the expiry final, but the row can still be in its stream.
+                if let Some(message) = services.store().get(&PENDING, &key) {
+                    self.finish_message(services, key, &message, finished.result);
+                }
                 delete_outcome(services.store_mut(), key, finished);
                 return Ok(None);
             }

@@ -82,7 +82,6 @@ fn query_without_a_send_id_gets_no_earlier_outcome_after_an_undetected_rollback(
 }
 
 #[test]
-#[should_panic(expected = "bug 24.3: a later message is not sent")]
 fn key_of_a_message_that_expired_just_before_a_crash_is_reused_in_the_first_step() {
     let (mut simulation, alice, bob) = start_pair();
     let build_request = |payload: &str| SendRequest {

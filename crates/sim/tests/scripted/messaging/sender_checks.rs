@@ -255,7 +255,6 @@ fn unseen_claim_behind_a_stored_claim_of_a_revoked_key_blocks_no_later_message()
 }
 
 #[test]
-#[should_panic(expected = "bug 24.4: the poll still waits")]
 fn open_poll_gets_a_withheld_claim_once_its_sender_is_unblocked() {
     let (mut simulation, alice, _) = start_with_stored_message();
     let consumer = create_consumer("consumer", 1);
