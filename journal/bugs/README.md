@@ -9,18 +9,48 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [7.13](7.13-unoffered-claims-fail.md) A restore fails claims that no handler saw
 - [7.15](7.15-node-disk-grows.md) A node's disk grows without bound
 - [13.9](13.9-rotation-discards-receipts.md) A rotation and a clean stop discard receipts
-- [15.5](15.5-offline-secret-after-group-restore.md) An agent created with an offline secret during a failover does not attach
-- [16.6](16.6-resumed-worker-skips-attempt.md) A task hangs if it returns to a paused worker after another worker's attempt
-- [21.5](21.5-reused-a2a-task-id.md) A new A2A task with a reused id is reported as failed
-- [21.9](21.9-card-details-change.md) A card's details change without an error
-- [21.10](21.10-a2a-call-fails-after-five-minutes.md) An A2A call fails after five minutes without its node
-- [26.3](26.3-restore-revives-earlier-outcome.md) A restore gives a reused key the outcome of its earlier message
+- [19.2](19.2-delayed-retry-fails.md) A recovered sender's delayed retry fails
+- [19.3](19.3-recovery-fails-untransmitted-messages.md) A recovery without a complete entry fails untransmitted messages
+- [24.5](24.5-idle-time-counts-as-downtime.md) Idle time before a restart counts as downtime, and delays expiries
+- [28.1](28.1-fast-hub-clock-deletes-mail.md) A hub with a fast clock deletes acknowledged mail
+- [28.2](28.2-update-waits-behind-refused-message.md) On a full disk, a task's update waits behind a refused message
+- [28.3](28.3-refused-key-event-is-not-fetched-again.md) A key event that a full disk refused is not fetched again
+- [28.4](28.4-slow-syncs-prevent-failover.md) With slow syncs, each acting primary resigns before it delivers
+- [28.5](28.5-no-failover-from-wrong-clock.md) A home hub with a wrong clock keeps agents that it cannot attach
+- [28.6](28.6-small-result-refused-in-reserve.md) A small result is refused once half of the reserve is used
+- [28.7](28.7-refused-card-is-not-sent-again.md) A card that a full hub refused is not sent again
+- [29.1](29.1-revoked-copy-fails-stored-mail.md) A revoked copy's block fails a restored node's mail
+- [29.2](29.2-rotation-after-restore-loses-blocks.md) An emergency rotation on a restored node loses the blocks since the backup
+- [29.3](29.3-generation-of-replaced-secret.md) A restored node applies a replaced secret's generation to its successor
+- [29.4](29.4-second-restore-erases-rotation-bound.md) A second restore erases the bound on lost rotations, and revives a revoked key
+- [29.5](29.5-upgrade-applies-revoked-copys-rules.md) The upgrade applies the rules of a copy that 0.2 revoked
+- [29.6](29.6-upgraded-node-has-no-former-keys.md) An upgraded node does not write the list of a secret that 0.2 replaced
+- [29.7](29.7-upgraded-node-adopts-other-secret.md) After `restore --empty`, an upgraded node accepts another node's secret
+- [29.8](29.8-killed-reset-removes-token.md) After a killed `token --reset`, the node does not start
+- [29.9](29.9-replaced-secret-starts-generation.md) The holder of a replaced secret lifts a restored node's blocks
+- [29.10](29.10-list-under-agent-key-is-lost.md) A rebuilt node misses the access list that it wrote under an agent's key
+- [29.11](29.11-former-lists-fill-access-quota.md) Former access lists fill the hub's quota, and later revocations reach no hub
+- [29.12](29.12-emptied-node-trusts-revoked-token.md) An emptied node without its secret gives a revoked token all its rights
+- [30.1](30.1-earlier-handle-takes-next-task.md) The handle of a failed task returns the next task's result, or cancels that task
+- [30.2](30.2-update-repeats-earlier-tasks-update.md) An update is reported as delivered because an earlier task had the same one
+- [30.3](30.3-cached-outcome-of-earlier-send.md) `wait_for_outcome` returns the cached outcome of an earlier message with the same key
+- [30.4](30.4-mcp-stop-releases-read-message.md) An MCP server's stop returns a read message to the inbox as new
+- [30.5](30.5-mcp-answers-discarded-question.md) The model's answer goes to a question in a discarded result
+- [30.6](30.6-mcp-repetition-consumes-next-question.md) A repeated `update_task` marks the next question as answered
+- [30.7](30.7-mcp-cancelled-reply-lost.md) The reply of a `send_request` is lost if its cancellation takes 1 to 2 s
+- [30.8](30.8-answered-question-is-answered-again.md) A resumed requester answers a question again, and the worker takes that for its next question
+- [30.9](30.9-input-bound-to-unread-question.md) Input from a handle that has read no question is skipped after a redelivery
+- [30.10](30.10-answer-leaves-question-open.md) An answer goes to an obsolete question, and the task keeps showing the open one
+- [30.11](30.11-earlier-owner-takes-cancellation.md) A canceled task runs because the owner of an earlier task with its id takes the cancellation
+- [30.12](30.12-earlier-owner-takes-next-tasks-updates.md) The process that resumed an earlier task takes the updates of the next task with its id
+- [30.13](30.13-resumed-worker-takes-foreign-answer.md) A paused worker takes the answer to another attempt's question as its own
+- [30.14](30.14-restore-revives-damaged-message.md) A restore makes a dead letter of a message that failed as damaged and unprocessed
+- [30.15](30.15-mcp-calls-exceed-limit.md) MCP calls take 60 to 110 s while the node is paused
 
 ## Partly fixed
 
 - [1.8](1.8-retired-agent-returns.md) A retired agent of a removed hub returns on a conflicting log
 - [1.12](1.12-delivery-before-merge.md) A restored hub delivers before it has merged the broadcast
-- [2.2](2.2-canceled-message-sent-after-restore.md) A canceled message is processed after its sender's restore
 - [2.7](2.7-restore-fails-waiting-mail.md) A busy agent's restore fails its waiting mail
 - [2.11](2.11-earlier-recovery-fails-new-mail.md) After an earlier recovery, a crash or a retry fails new messages and tasks
 - [2.12](2.12-fast-clock-runs-twice.md) A message from a clock that was days ahead runs twice
@@ -38,25 +68,21 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [5.10](5.10-silent-connection-loses-lease.md) A silently dropped connection loses a live worker's lease
 - [5.15](5.15-late-outcomes-and-deadlines.md) Outcomes and deadlines are late
 - [5.16](5.16-update-leaves-stream-order.md) A task's update leaves its stream's order
-- [6.1](6.1-libraries-skip-updates.md) A library's task completes with missing updates
 - [6.7](6.7-a2a-task-continues-after-restore.md) An A2A task continues after a restore
 - [6.9](6.9-a2a-stop-leaks-slots.md) Restarting `connect` leaks the slots of `expose`, and stopping `expose` stalls calls
 - [7.14](7.14-dishonest-hub-or-flood.md) One dishonest hub or one flood can hide facts and block work
 - [8.6](8.6-export-without-receipts.md) An exported log is invalid, and an alias of a removed hub is unreachable
 - [10.10](10.10-restore-fails-released-messages.md) A restore fails messages that were released before the backup
 - [11.1](11.1-redelivered-task-gets-stale-answer.md) A redelivered task completes with swapped answers
-- [11.2](11.2-redelivered-task-loses-input.md) A task's input is `delivered` unread, and lost in a redelivery
 - [11.8](11.8-stale-attempt-ends-task.md) A worker that lost its task to a redelivery can end it
 - [13.4](13.4-second-identity-after-move.md) A directory from before a move creates a second identity
-- [13.6](13.6-failover-block-lost.md) A block from a failover does not hold after a restore
 - [14.1](14.1-upgraded-retry-runs-twice.md) A timely retry that waits during the upgrade runs twice
 - [14.3](14.3-markers-fill-session-log.md) Markers fill the session log, so a restore fails unclaimed mail
 - [14.8](14.8-restore-fails-long-lived-message.md) A restore fails a 7-day message although all clocks agree
 - [16.4](16.4-mcp-server-takes-other-reply.md) A second MCP server takes the reply of a running `send_request`
 - [20.1](20.1-late-handler-completes-next-task.md) A late handler completes the next task with the same key
-- [21.8](21.8-correction-answers-other-question.md) A redelivered attempt takes the correction of an earlier answer as its own answer
-- [22.1](22.1-leaked-backup-changes-rules.md) A leaked backup changes the owner's access rules after an emergency rotation
 - [22.6](22.6-restore-accepts-foreign-snapshot.md) `restore` accepts the snapshot of another hub or kind of process
+- [26.3](26.3-restore-revives-earlier-outcome.md) A restore gives a reused key the outcome of its earlier message
 
 ## Fixed
 
@@ -73,6 +99,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [1.13](1.13-dead-letter-with-revoked-key.md) A retried dead letter is offered under a revoked key
 - [1.14](1.14-other-nodes-backup-or-secret.md) A node takes in another node's backup or secret
 - [2.1](2.1-reused-key-falsely-delivered.md) A new message with an expired key is delivered and never offered
+- [2.2](2.2-canceled-message-sent-after-restore.md) A canceled message is processed after its sender's restore
 - [2.3](2.3-timely-retry-runs-twice.md) A restored sender's timely retry runs twice
 - [2.4](2.4-retry-after-message-ttl.md) A retry runs twice if its lifetime exceeds message_ttl
 - [2.5](2.5-other-payload-falsely-delivered.md) A used key with another payload is delivered and never offered
@@ -115,6 +142,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [5.13](5.13-answered-call-fails.md) An answered call is reported as failed
 - [5.14](5.14-concurrency-exceeded.md) More handlers run than `concurrency` allows, and Python's `close` mishandles tasks
 - [6.1](6.1-a2a-stream-loses-events.md) An A2A stream loses events and still ends as completed
+- [6.1](6.1-libraries-skip-updates.md) A library's task completes with missing updates
 - [6.2](6.2-a2a-completed-task-reported-failed.md) A completed A2A task is reported as failed
 - [6.3](6.3-mcp-repeated-key.md) After an MCP restart and restores, a repeated key is processed twice
 - [6.4](6.4-mcp-claims-replies-early.md) MCP claims replies early
@@ -162,6 +190,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [10.19](10.19-ready-while-awaiting-notice.md) A node is ready although its agents await a notice
 - [10.20](10.20-cancellation-depends-on-clocks.md) A cancellation withdraws nothing under clock skew
 - [10.21](10.21-other-payload-format-falsely-delivered.md) A used key with another payload format or task state gets the first outcome
+- [11.2](11.2-redelivered-task-loses-input.md) A task's input is `delivered` unread, and lost in a redelivery
 - [11.3](11.3-subtask-error-leaves-task-open.md) TypeScript swallows a handler's exception, and its task stays open
 - [11.4](11.4-expose-stop-fails-unsent-calls.md) A clean stop of `a2a expose` fails calls that never reached the agent
 - [11.5](11.5-queued-send-reported-unapplied.md) A queued send is reported as not applied
@@ -194,6 +223,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [13.2](13.2-restored-hub-in-majority-delivers-nothing.md) A restored hub in the majority delivers nothing
 - [13.3](13.3-replaced-secret-takes-name.md) A holder of the replaced secret displaces an agent at a restore
 - [13.5](13.5-restore-before-move-revives-token.md) A directory from before a move revives a revoked token
+- [13.6](13.6-failover-block-lost.md) A block from a failover does not hold after a restore
 - [13.7](13.7-repeated-revocation-transmits-sends.md) Revoking a revived token again lets its sends go out
 - [13.8](13.8-revoked-token-reads-and-cancels.md) After a known restore a revoked token reads results and cancels messages
 - [13.10](13.10-restored-alias-shadows-agent.md) A restored alias shadows a regained agent
@@ -208,11 +238,13 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [15.2](15.2-forgotten-agent-runs-handler-twice.md) A handler runs twice for an agent that its restored group forgot
 - [15.3](15.3-single-restore-stops-five-hubs.md) With one of five hubs down, one restore stops the other groups
 - [15.4](15.4-init-with-existing-key.md) Hubs that are recreated with `hub init` revive a revoked key
+- [15.5](15.5-offline-secret-after-group-restore.md) An agent created with an offline secret during a failover does not attach
 - [15.6](15.6-acting-primary-without-own-group.md) An acting primary whose own group has no majority is not replaced
 - [16.1](16.1-redelivery-discards-input.md) A redelivered task discards unread input as `delivered`
 - [16.2](16.2-mcp-claim-blocks-after-restart.md) After a node's restart, an unacknowledged MCP message hides its sender's later mail
 - [16.3](16.3-a2a-probe-cuts-live-streams.md) `a2a expose` cuts the streams of live clients while a call waits for a slot
 - [16.5](16.5-a2a-mixed-releases.md) A 0.3 `connect` reports the streamed tasks of a 0.2 `expose` as failed
+- [16.6](16.6-resumed-worker-skips-attempt.md) A task hangs if it returns to a paused worker after another worker's attempt
 - [16.7](16.7-lease-thread-starts-late.md) A TypeScript worker loses its first lease if the renewal thread starts late
 - [17.1](17.1-home-hub-drops-newer-copy.md) A home hub drops the former primary's newer copy
 - [17.2](17.2-stale-copy-replaces-newer-copy.md) A returning home hub's stale copy replaces a newer one
@@ -230,8 +262,13 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [21.2](21.2-answer-goes-to-unread-question.md) An answer from MCP or the command line goes to an unread question
 - [21.3](21.3-late-reply-hides-mail.md) A late reply without a current notice hides all other mail from `read_inbox`
 - [21.4](21.4-task-update-has-no-key.md) `task update` asks for a repetition that it cannot deduplicate
+- [21.5](21.5-reused-a2a-task-id.md) A new A2A task with a reused id is reported as failed
 - [21.6](21.6-offline-update-blocks-clients.md) Without a hub, MCP calls exceed 50 s and `task open --wait` ignores signals
 - [21.7](21.7-read-hides-node-outage.md) `read_inbox` reports an empty inbox while the node is down
+- [21.8](21.8-correction-answers-other-question.md) A redelivered attempt takes the correction of an earlier answer as its own answer
+- [21.9](21.9-card-details-change.md) A card's details change without an error
+- [21.10](21.10-a2a-call-fails-after-five-minutes.md) An A2A call fails after five minutes without its node
+- [22.1](22.1-leaked-backup-changes-rules.md) A leaked backup changes the owner's access rules after an emergency rotation
 - [22.2](22.2-restore-refuses-own-backup.md) `node restore` refuses a backup whose secret an earlier release replaced
 - [22.3](22.3-empty-node-adopts-other-secret.md) After `restore --empty`, a wrong `--secret-file` takes over another node
 - [22.4](22.4-empty-restore-forgets-former-keys.md) After `restore --empty`, a directory's restore revives a revoked token
@@ -242,5 +279,11 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [23.2](23.2-removed-hub-keeps-tunnels.md) A removed hub keeps its tunnels and its tickets' links
 - [23.3](23.3-unbounded-view-state.md) A dishonest member causes unbounded state and work in views
 - [23.4](23.4-policy-stalls-cosigner.md) A large invitation policy stalls the cosigners
+- [24.1](24.1-unseen-claims-of-revoked-key-block-later-mail.md) New claims behind a withheld one block their sender's later mail
+- [24.2](24.2-checker-refuses-bound-after-majority-restore.md) The simulator refuses `--lost-rotations` after a restore of two of three hubs
+- [24.3](24.3-reused-key-overwrites-pending-row.md) A reused key overwrites a pending row, and cuts its stream
+- [24.4](24.4-open-poll-misses-unblocked-claims.md) An open poll does not get the claims of an unblocked sender
 - [26.1](26.1-revoked-claims-block-later-mail.md) Stored claims under a revoked key block their sender's later mail
 - [26.2](26.2-checker-rejects-group-restore-alert.md) The simulator's checker rejects a justified `cold_start` alert
+- [27.1](27.1-rebuilt-node-waits-for-former-hub.md) A rebuilt node waits for a stopped hub that its agents have left
+- [27.2](27.2-second-restore-loses-rotation-bound.md) A second restore loses the bound on lost rotations
