@@ -26,6 +26,7 @@ A rollback in place sets no mark. So each new bulletin advances the hub's rollba
 
 `crates/sim/tests/scripted/keys/missed_revocations.rs`: `restored_hub_in_a_minority_delivers_nothing_even_after_a_restart` and
 `hub_that_is_rolled_back_in_place_in_a_minority_delivers_nothing`.
+`hub_whose_minority_has_missed_its_rollback_counter_delivers_nothing` is expected to fail.
 
 ## Cost
 

@@ -27,6 +27,7 @@ The access list also names each hub that the node has joined, and creations wait
 
 `tests/regressions/test_restored_nodes.py`: `test_directory_from_before_a_move_creates_no_second_identity` and
 `test_move_that_the_old_hub_lost_creates_no_second_identity`.
+`test_move_that_the_old_group_lost_creates_no_second_identity` is expected to fail.
 
 ## Cost
 

@@ -165,6 +165,26 @@ def test_move_that_the_old_hub_lost_creates_no_second_identity(cluster):
     assert_promise(agent_id in (None, expected_id), f"id={agent_id}, expected {expected_id}")
 
 
+@pytest.mark.known_bug("13.4")
+def test_move_that_the_old_group_lost_creates_no_second_identity(cluster):
+    hubs = cluster.start_hubs(8)
+    node = cluster.start_node("node", hubs[0])
+    node.create_agent("alice")
+    snapshot = snapshot_directory(node)
+    backups = [hub.create_backup() for hub in hubs]
+    move_agents(node, "--all", hubs[-1])
+    expected_id = node.create_agent("carol")["id"]
+    restore_directory(node, snapshot, is_in_place=True)
+    for hub in hubs:
+        hub.stop()
+    for hub, backup in zip(hubs[:-1], backups, strict=False):
+        hub.restore_backup(backup)
+        hub.start()
+    node.start().send_request("/v1/agents?wait_ms=20000", {"name": "carol"})
+    agent_id = node.get_agent("carol").get("id")
+    assert_promise(agent_id in (None, expected_id), f"id={agent_id}, expected {expected_id}")
+
+
 def test_restored_alias_shadows_no_regained_agent(cluster):
     node, _, _, bob = start_pair(cluster)
     node.call_api("/v1/contacts", {"alias": "billing", "address": bob})

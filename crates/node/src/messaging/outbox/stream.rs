@@ -395,6 +395,7 @@ mod tests {
 
     fn create_message(position: u64) -> PendingMessage {
         PendingMessage {
+            change_marker_expiry: Timestamp(0),
             position,
             recipient: AgentId::MAX,
             hub_hint: None,

@@ -14,6 +14,14 @@ use crate::federation_changes::publish_change;
 
 /// Restores Bob's hub to before a rotation, in a partition with three cosigners that have missed it.
 fn restore_in_minority(has_restore_mark: bool) -> Simulation {
+    restore_after_dropping_frames(has_restore_mark, |frame| matches!(frame, Frame::Broadcast(_)))
+}
+
+/// `is_dropped` selects the frames of Bob's hub that the three cosigners miss before the restore.
+fn restore_after_dropping_frames(
+    has_restore_mark: bool,
+    is_dropped: fn(&Frame) -> bool,
+) -> Simulation {
     let (mut simulation, alice, _) = start_federation();
     let group = simulation.federation().get_group(simulation.hub_id(BOB_HUB)).unwrap().clone();
     let (mut minority, majority): (Vec<_>, Vec<_>) = (0..HUB_COUNT)
@@ -24,8 +32,7 @@ fn restore_in_minority(has_restore_mark: bool) -> Simulation {
     // One of them may cosign for Alice too, and would publish the rotation itself.
     let cosigners = minority.clone();
     simulation.filter_frames(FrameAction::Drop, move |sender, receiver, frame| {
-        cosigners.contains(&receiver)
-            && (sender != Host::Hub(BOB_HUB) || matches!(frame, Frame::Broadcast(_)))
+        cosigners.contains(&receiver) && (sender != Host::Hub(BOB_HUB) || is_dropped(frame))
     });
     simulation.submit_rotation(&alice, RotateRequest::emergency(false));
     simulation.run_for(10 * SECOND);
@@ -86,6 +93,14 @@ fn hub_that_is_rolled_back_in_place_in_a_minority_delivers_nothing() {
     simulation.run_for(60 * SECOND);
     let status = get_status(&mut simulation, BOB_HUB);
     assert!(status.is_synchronized && status.stored_bulletin_count > 0);
+}
+
+#[test]
+#[should_panic(expected = "bug 1.12: the hub delivers without a rotation that it held")]
+fn hub_whose_minority_has_missed_its_rollback_counter_delivers_nothing() {
+    let mut simulation = restore_after_dropping_frames(false, |_| true);
+    let status = get_status(&mut simulation, BOB_HUB);
+    assert!(!status.is_synchronized, "bug 1.12: the hub delivers without a rotation that it held");
 }
 
 #[test]
