@@ -33,4 +33,4 @@ them do fail it, as `rejected`.
 ## Remaining
 
 The Rust library acknowledges a skipped answer if the handler detaches its task, as it does all input of a detached task. A release would
-offer it to the same server again, and a rejection would fail the open task. That case comes from reading the code, and has no test.
+offer it to the same server again, and a rejection would fail the open task. `detaching_handler_acknowledges_no_skipped_answer` in `crates/cli/tests/cli` is expected to fail.

@@ -3,6 +3,7 @@
 mod backup;
 mod client_commands;
 mod demo;
+mod detached_tasks;
 mod discovery;
 mod doctor;
 mod documentation;
