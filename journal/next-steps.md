@@ -5,10 +5,14 @@
 ## Unfixed bugs
 
 The README's [known issues](../README.md#known-issues) rank them, and each [bug's file](bugs/README.md) says what a fix needs, or why none exists.
-[7.12](bugs/7.12-failures-on-a-starved-machine.md) was never reproduced, so its test has never failed.
-[4.13](bugs/4.13-memory-snapshot.md) has no test, and that of [2.12](bugs/2.12-fast-clock-runs-twice.md) needs a build of 0.2.
+The tests of [2.12](bugs/2.12-fast-clock-runs-twice.md) and those in `test_upgraded_secrets.py` need builds of earlier releases, and CI skips them.
+
+Two fixes were withdrawn, and are in the history only: `15d92a09` for [7.13](bugs/7.13-unoffered-claims-fail.md), and `72717209` for
+[13.9](bugs/13.9-rotation-discards-receipts.md).
 
 ## Failing seeds
+
+At `fade0641`, 1 of 12,800 plain seeds failed (24.5), and 11 of 8,050 seeds of the scenarios (24.3, 24.4, and nine that pass with the fix of 26.3).
 
 On 0.2, at `a2d012f9`, 2 of 200,000 seeds failed. A seed replays only while the machines and the simulator are unchanged.
 Seed 305004653 was bug [4.12](bugs/4.12-failing-simulator-seeds.md).
@@ -22,6 +26,18 @@ In seed 308203216 (P3), the node, the primary and the backup were all restored t
 | `scripts/test-audit --seed 197 --duration 240 --rate 60 --long-faults` | On 0.2, in one of two runs, a `retry` just after its node's crash failed as `outcome_unknown`. That matches [2.11](bugs/2.11-earlier-recovery-fails-new-mail.md), but we did not confirm the recipient's mail fence. |
 | Rule removals and fuzzing | Their last long runs predate 0.3, whose new rules have no switches. |
 | Runs on separate machines | [4.2](bugs/4.2-report-confirmed-before-its-counter.md) and [4.7](bugs/4.7-restore-that-loses-only-sends.md) add a sync and round trips to each message. |
+
+## Wide exemptions
+
+An independent model compared the checkers with the open bugs. These exemptions are still wider than any of them:
+
+| Checker | Counted | Not counted |
+|---|---|---|
+| Simulator | All facts of clones, health alerts, and late or repeated `restored` alerts, among others | Pools, the resubmission of unreported forks, and about ten conditions in `causes.rs`, `alerts.rs` and `messages.rs` |
+| Lab | Clones, corruption, lost hosts and killed consumers excuse failures for the rest of a run. | About ten conditions |
+| Audit | | Six conditions |
+
+No test bounds the counts.
 
 ## Other possible wrong answers
 
@@ -39,11 +55,14 @@ Independent models read these in the code, or saw them once. None has a test.
 | Keys | A restart drops a pending routine rotation, move or retirement. A forced move by a copy that cannot reach the primary is protected only by a delay of 2 s. An old key's login at a hub that was removed and added again is untested. |
 | Groups | The fix of 15.3 lets five hubs miss a rotation that only cosigners store ([4.6](bugs/4.6-old-federation-file.md)). After `PrepareMove`, broadcast shares may be charged to a placeholder invitation. A restored backup, a restarted primary and a crashed node together lose the entry. |
 | Access | `restore --empty` forgets former access keys. On a full disk, `token --create` left a file that broke `--list`. An agent that is regained late, after a restart, still displaces a new alias (18.2). |
+| Access lists | A hub drops a read for a member that its federation version lacks, and the node does not ask again on that link. New cosigners get a list only at the node's next link. A refused `--replace-secret` may return the node to a revoked list. |
+| Upgrades | A token that 0.1 revoked returns with an older directory. Restoring a backup of 0.1 at the upgrade fails all waiting mail. With one of six hubs down, the upgrade from 0.2 stalled agents. |
+| Resources | At 50 KB/s, a small message waited 79 s behind another pair's 4 MB, perhaps in the test's proxy. A full node may make its hub delete an offline sender's mail while the queue awaits new copies or an owner. |
 | Messages | A rejected predecessor may block its stream after a restore. A revoked, offline worker's update stays in `unread_count`. |
 | Relay | Permanently refused mail may block a hub's removal. One unverifiable sender's full queue may block others. A withdrawal was lost when the recipient's hub stopped and the recipient returned through the backup. |
 | Federation | `remove-hub` names the wrong hub to start while a hub without nodes is down. A move during a failover got 503 with an empty reason. Rate-limited requests for versions may be repeated only on a new link. |
-| Clients | Rust text that escapes to over 33 MiB; reused A2A task ids; over 50 late MCP replies; deeply nested card details. A redelivered attempt may take a second reply to an earlier question as its own answer. |
-| Checks | The simulator excuses a lost entry whenever a hub of the view has left the group, even a running one. The audit does not check that an awaited session log is the backup's, and never runs `agent recover --lost-rotations`. `inbox_drains_after_an_outage_of_the_consumer` passes with 27 KB to spare. Simulations with the real store are not deterministic. |
+| Clients | Rust text that escapes to over 33 MiB; over 50 late MCP replies. `GET /tasks/{id}` may have the flaw of 26.3. A restarted connector takes a repeated `messageId` for a new task. |
+| Checks | The simulator excuses a lost entry whenever a hub of the view has left the group, even a running one. The audit does not check that an awaited session log is the backup's, and never runs `agent recover --lost-rotations`. `PossiblyLostCancellation` also excuses transmitted messages, retries and graceful restarts. The test of 21.10 does not complete a call after the node's return. Simulations with the real store are not deterministic. |
 
 ## Other misses
 

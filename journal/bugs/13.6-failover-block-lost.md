@@ -18,7 +18,7 @@ The node waited only for the primary's access list.
 ## Fix
 
 The primary forwards each write to all members of its group (`WriteGroup`). After every start the node reads the list from a majority through
-its primary (`contacts/group_reads.rs`, `hub/src/access_relay.rs`), with no timeout. An attach needs a majority too, so the wait ends with it.
+its primary (`contacts/group_reads.rs`, `hub/src/access_relay.rs`), with no timeout. A delivery needs a majority too, so the wait ends with it.
 
 The node also joins every member, and waits for each one's list or failure for at most 1.5 s, or 3 s after a known restore. That finds a change
 which reached only a standby hub.
@@ -29,6 +29,9 @@ which reached only a standby hub.
 `rule_from_a_failover_returns_from_a_member_that_the_node_never_joined`.
 
 ## Cost
+
+A page has 256 entries. With 6,000 rules and a delay of 50 ms, the first message after a start took 3.7 s instead of 1.4 s (one run, a debug against a release build).
+With 88,000 rules, debug builds on an overloaded machine did not witness an emergency rotation within two minutes, since each hub also stores the forwarded copy.
 
 Six frames. Every member stores the list, once per hub that has forwarded it, and each new link to a primary carries the whole list.
 A node that starts while its group has no majority creates no agent until it has one.

@@ -46,6 +46,8 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [30.13](30.13-resumed-worker-takes-foreign-answer.md) A paused worker takes the answer to another attempt's question as its own
 - [30.14](30.14-restore-revives-damaged-message.md) A restore makes a dead letter of a message that failed as damaged and unprocessed
 - [30.15](30.15-mcp-calls-exceed-limit.md) MCP calls take 60 to 110 s while the node is paused
+- [32.1](32.1-waiting-update-blocks-named-sends.md) A waiting task update blocks a named token's other sends
+- [32.2](32.2-named-token-gets-no-outcome.md) A library with a named token gets no outcome after a restart without hubs
 
 ## Partly fixed
 

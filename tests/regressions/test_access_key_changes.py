@@ -200,17 +200,21 @@ def test_former_lists_leave_space_for_a_later_block(cluster, rotation_count):
         for index in range(88_000):
             change = {"rule": {"agent": f"agent-{index}", "sender": None, "access": "block"}}
             print(json.dumps({"revision": 1, "change": change}), file=journal)
-    node.start().wait_until_ready()
+    # A debug build needs minutes for these lists on a busy machine.
+    node.start().wait_until_ready(300)
     for _ in range(rotation_count):
-        node.run_command(*KEEP_SECRET)
+        node.run_command(*KEEP_SECRET, "--timeout=5m")
         time.sleep(3)  # The node writes its new list.
-    snapshot = snapshot_directory(node)
+    node.stop()
+    snapshot = node.create_snapshot()
+    node.start().wait_until_ready(300)
     set_rule(node, "block", bob)
     time.sleep(3)
 
     restore_directory(node, snapshot)
 
-    assert_sender_is_blocked(node.start(), peer, alice)
+    node.start().wait_until_ready(300)
+    assert_sender_is_blocked(node, peer, alice)
 
 
 @pytest.mark.parametrize("is_offline", [False, mark_known_bug("29.12", True)])
