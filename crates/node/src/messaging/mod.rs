@@ -244,7 +244,10 @@ impl Pipeline {
                 self.outbox.resend_from_agent(agent);
                 self.inbox.handle_attach(services, agent);
             }
-            Event::StopRequested => self.receiver.answers.release_all_answers(),
+            Event::StopRequested => {
+                self.receiver.answers.release_all_answers();
+                self.outbox.handle_stop(services);
+            }
             Event::AgentKeysAdded { agent } => {
                 self.transmitter.sealing.sealer.discard_keys();
                 self.outbox.skip_empty_resealing(services, agent);

@@ -156,7 +156,16 @@ impl CauseCheck {
                     )
             }),
             SenderRestored => {
-                model.get_host(Host::Node(sender.node)).restore_index > message.creation_index
+                let host = model.get_host(Host::Node(sender.node));
+                host.restore_index > message.creation_index
+                    || model.apply_exemption(
+                        Exemption::PossiblyLostCancellation,
+                        message.task.is_none()
+                            && host.start_index > message.creation_index
+                            && model
+                                .log
+                                .has_incomplete_import_since(sender.id, message.creation_index),
+                    )
             }
             OutcomeUnknown => any_direction(&|_, recipient| {
                 self.may_have_lost_claim(model, recipient, origin_index)

@@ -30,6 +30,8 @@ pub enum Exemption {
     EvidenceLostByAllHolders,
     /// Bugs 2.7 and 2.11: unclaimed mail fails after a recovery with a missing or full entry.
     IncompleteEntry,
+    /// Bug 19.3: a restarted sender recovers with such an entry, which may have lost a cancellation.
+    PossiblyLostCancellation,
     /// A lost rotation that was in transit exposes a restore after an attach.
     LateRestoreAlert,
     /// A wrong clock of a host that takes part explains the time. For a worker's task, bug 5.15.

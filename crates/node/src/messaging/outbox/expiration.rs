@@ -14,7 +14,8 @@ use zoweave_runtime::scheduling::Job;
 
 use super::Outbox;
 use super::accounts::build_outcome_account;
-use super::logged_facts::{delete_logged_fact, get_restore_time};
+use super::backup_bounds::get_restore_time;
+use super::logged_facts::delete_logged_fact;
 use super::tables::{
     EXPIRY_CUTOFFS, ExpiryCutoff, FINISHED, FinishedMessage, OutboxKey, PENDING, PendingMessage,
 };

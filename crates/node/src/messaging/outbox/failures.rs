@@ -166,9 +166,11 @@ impl Outbox {
     }
 
     /// A backup can hold a message as never transmitted, and can lack the first call of a retry.
+    /// A snapshot from during a stop is trusted to lack no report of an unprocessed message.
     fn may_have_been_transmitted(&self, agent: AgentId, message: &PendingMessage) -> bool {
         message.recipient_sequence_number.is_some()
             || !self.is_private(agent, message)
             || message.is_retry
+            || self.is_stopping
     }
 }

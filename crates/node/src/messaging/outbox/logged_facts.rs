@@ -9,12 +9,12 @@ use zoweave_protocol::session_log::LoggedClaim;
 use zoweave_protocol::{
     AgentId, Failure, FailureReason, MessageId, SendId, StateVersion, Timestamp,
 };
-use zoweave_runtime::store::RestoreMark;
 use zoweave_runtime::{Store, Table};
 
 use super::Outbox;
+use super::backup_bounds::may_come_from_backup;
 use super::marker_quota::{MarkerKind, round_up_expiry, try_charge_marker};
-use super::tables::{OutboxKey, PendingMessage, RESTORED_AT};
+use super::tables::{OutboxKey, PendingMessage};
 use crate::identity::Agent;
 use crate::messaging::services::Services;
 use crate::table_ids;
@@ -33,9 +33,6 @@ const UNCONFIRMED_FACTS: Table<FactKey, [u8; 16]> = Table::new(table_ids::OUTBOX
 const UNLOGGED_TASKS: Table<AgentId, Timestamp> = Table::new(table_ids::OUTBOX_UNLOGGED_TASKS);
 /// How many rows of [`UNCONFIRMED_FACTS`] one report repeats.
 const MAX_REPEATED_FACT_COUNT: usize = 1024;
-/// The pending messages below this position come from a backup.
-const RESTORED_BELOW: Table<(), u64> = Table::new(table_ids::OUTBOX_RESTORED_BELOW);
-const RESTORE_MARK: RestoreMark = RestoreMark::new("outbox");
 
 /// The reasons for which an attached agent fails a message that belongs to no task.
 const LOGGED_REASONS: [FailureReason; 4] = [
@@ -65,19 +62,6 @@ pub(super) struct FactReports {
 }
 
 impl Outbox {
-    /// Must run in a process's first flush. A start can lower the next position, so the bound follows.
-    pub(super) fn record_restored_messages(&self, services: &mut Services) {
-        let (now, store) = (services.now().wall, services.store_mut());
-        let is_restored = RESTORE_MARK.is_set(store);
-        if is_restored {
-            store.put(&RESTORED_AT, &(), &now);
-        }
-        if is_restored || store.get(&RESTORED_BELOW, &()) > Some(self.first_own_position) {
-            store.put(&RESTORED_BELOW, &(), &self.first_own_position);
-            RESTORE_MARK.clear(store);
-        }
-    }
-
     /// Returns the failure of a message that an earlier process has failed, or may have.
     pub(super) fn find_earlier_failure(
         &self,
@@ -107,7 +91,7 @@ impl Outbox {
                     message.sender_fence,
                     message.expires_at,
                 )
-                && services.store().get(&RESTORED_BELOW, &()) > Some(message.position);
+                && may_come_from_backup(services.store(), agent, message.position);
             let reason = (row.and_then(|(_, reason)| reason))
                 .or(may_have_lost_failure.then_some(FailureReason::SenderRestored))?;
             Some(build_failure(reason, true))
@@ -243,16 +227,6 @@ impl FactReports {
             keys.push(key);
         }
     }
-}
-
-/// Returns the wall time at which the node last learned of a restore.
-pub(super) fn get_restore_time(services: &Services) -> Option<Timestamp> {
-    let (now, store) = (services.now().wall, services.store());
-    // The commands of the first step precede its flush, which clears the mark.
-    if RESTORE_MARK.is_set(store) {
-        return Some(now);
-    }
-    store.get(&RESTORED_AT, &()).map(|time| time.min(now))
 }
 
 /// Whether a state that a restore erased may have lowered the expiry of `message`.

@@ -5,6 +5,7 @@
 
 mod accounts;
 mod answers;
+mod backup_bounds;
 mod cancellation;
 mod clock_correction;
 mod congestion;
@@ -67,7 +68,8 @@ pub(super) struct Outbox {
     /// Replaces it for an agent whose messages a clone of this process may have transmitted.
     first_private_positions: HashMap<AgentId, u64>,
     next_position: u64,
-    has_flushed: bool,
+    has_recorded_start: bool,
+    is_stopping: bool,
     expiry: ExpiryIndex<OutboxKey>,
     run_time_expiry: ExpiryIndex<OutboxKey>,
     cutoffs: Vec<ExpiryCutoff>,
@@ -132,7 +134,8 @@ impl Outbox {
             first_own_position: next_position,
             first_private_positions: HashMap::default(),
             next_position,
-            has_flushed: false,
+            has_recorded_start: false,
+            is_stopping: false,
             expiry: load_index(&EXPIRY),
             run_time_expiry: load_index(&RUN_TIME_EXPIRY),
             cutoffs,
@@ -186,9 +189,7 @@ impl Outbox {
     }
 
     pub fn flush(&mut self, services: &mut Services, transmitter: &mut Transmitter) {
-        if !std::mem::replace(&mut self.has_flushed, true) {
-            self.record_restored_messages(services);
-        }
+        self.record_start(services);
         self.refusing_streams.clear();
         self.handle_clock_step(services);
         self.continue_failure_scans(services);

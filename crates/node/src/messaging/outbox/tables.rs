@@ -38,8 +38,6 @@ pub(super) const UNDETECTED_LOSSES: Table<AgentId, Timestamp> =
     Table::new(table_ids::OUTBOX_UNDETECTED_LOSSES);
 /// The latest reading of a hub's wall clock, and the run time at which it arrived.
 pub(super) const HUB_TIME: Table<(), ExpiryTime> = Table::new(table_ids::OUTBOX_HUB_TIME);
-/// The wall time at which the node last learned of a restore, from its mark or from a recovery.
-pub(super) const RESTORED_AT: Table<(), Timestamp> = Table::new(table_ids::OUTBOX_RESTORED_AT);
 /// The run time at which each agent last recovered.
 pub(super) const RECOVERIES: Table<AgentId, Timestamp> = Table::new(table_ids::OUTBOX_RECOVERIES);
 

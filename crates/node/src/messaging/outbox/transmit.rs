@@ -16,8 +16,7 @@ use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::stream::{Stream, StreamKey};
 use super::tables::{
-    BODIES, OutboxKey, PENDING, PendingMessage, QUEUE_TAG_SECRET, RECOVERIES, RESTORED_AT,
-    UNDETECTED_LOSSES,
+    BODIES, OutboxKey, PENDING, PendingMessage, QUEUE_TAG_SECRET, RECOVERIES, UNDETECTED_LOSSES,
 };
 use super::{Outbox, get_task_failure};
 use crate::identity::Agent;
@@ -48,8 +47,7 @@ impl Outbox {
         self.record_possible_clone(agent);
         let run_time = services.context.io.clock.run_time();
         services.store_mut().put(&RECOVERIES, &agent, &run_time);
-        let now = services.now().wall;
-        services.store_mut().put(&RESTORED_AT, &(), &now);
+        self.record_recovery_bounds(services, agent);
     }
 
     /// Another process may have a copy of the agent's pending messages.

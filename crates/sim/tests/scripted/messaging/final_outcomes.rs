@@ -72,7 +72,6 @@ fn canceled_message_is_not_sent_after_a_restore_with_an_incomplete_session_log()
 }
 
 #[test]
-#[should_panic(expected = "bug 2.2: a canceled message is processed")]
 fn canceled_message_is_not_sent_after_a_rollback_in_place_with_an_incomplete_session_log() {
     let (mut simulation, alice, message, backup) = start_with_untransmitted_message();
     overflow_session_log(&mut simulation, ALICE_NODE);
@@ -211,5 +210,52 @@ fn claim_whose_confirmation_was_in_transit_survives_a_restore() {
     assert!(
         failure != Some(FailureReason::OutcomeUnknown),
         "bug 7.13: a message that no handler saw fails"
+    );
+}
+
+#[test]
+#[should_panic(expected = "bug 19.3: a message that nobody canceled fails")]
+fn recovery_with_an_incomplete_session_log_fails_no_uncanceled_message() {
+    let (mut simulation, alice, message, backup) = start_with_untransmitted_message();
+    let carol = simulation.create_agent(1, "carol");
+    overflow_session_log(&mut simulation, ALICE_NODE);
+    let other = simulation.send_message(&carol, &alice, "fills the entry");
+    simulation.assert_delivered(other);
+    simulation.clear_frame_filter();
+
+    restore_node(&mut simulation, &alice, &backup.with_restore_mark());
+    simulation.run_for(Duration::from_secs(30));
+
+    let failure = get_message_info(&mut simulation, &alice, &message).outcome.failure;
+    assert!(
+        failure.is_none_or(|failure| failure.reason != FailureReason::SenderRestored),
+        "bug 19.3: a message that nobody canceled fails"
+    );
+}
+
+#[test]
+#[should_panic(expected = "bug 19.2: a retry without a first call fails")]
+fn delayed_retry_of_a_recovered_sender_is_delivered() {
+    let (mut simulation, alice, bob) = start_pair();
+    let backup = simulation.take_backup(ALICE_NODE);
+    let erased = send_with_ttl(&mut simulation, &alice, &bob, Duration::from_mins(1));
+    simulation.assert_delivered(erased);
+    restore_node(&mut simulation, &alice, &backup);
+    simulation.isolate_host(ALICE_NODE);
+    let request = SendRequest {
+        idempotency_key: Some("new".into()),
+        retry: true,
+        ..SendRequest::new(bob.address, "new")
+    };
+    let message = call_send(&mut simulation, &alice, request).unwrap();
+    simulation.run_for(Duration::from_mins(2) + 2 * simulation.settings().max_clock_skew);
+
+    simulation.heal_partitions();
+    simulation.run_for(Duration::from_mins(2));
+
+    let failure = get_message_info(&mut simulation, &alice, &message).outcome.failure;
+    assert!(
+        failure.is_none_or(|failure| failure.reason != FailureReason::SenderRestored),
+        "bug 19.2: a retry without a first call fails"
     );
 }

@@ -1,0 +1,35 @@
+# 19.3 A recovery without a complete entry fails untransmitted messages
+
+State: open
+
+## Found by
+
+A review of the documented limits.
+
+## Symptom
+
+Messages that nobody canceled fail as `sender_restored`.
+
+## Cause
+
+The fix of [2.2](2.2-canceled-message-sent-after-restore.md) fails each message whose cancellation the session log may have lost.
+
+## Fix
+
+None exists for a missing entry, short of storing cancellations at further hubs. In one history, a snapshot holds an untransmitted message, the
+application cancels it, and the disk is rolled back in place. In another, the node crashes at the moment of that snapshot. Once the entry is lost,
+all disks are the same in both. The first forbids sending the message, so the second fails it too.
+
+For a full entry, a separate horizon for cancellations would help. That was not attempted.
+
+## Tests
+
+`recovery_with_an_incomplete_session_log_fails_no_uncanceled_message` in `crates/sim/tests/scripted/messaging/final_outcomes.rs` is expected to fail.
+
+## Cost
+
+None.
+
+## Remaining
+
+If an agent recovers with a missing or full entry, its untransmitted messages from before a restore or crash fail as `sender_restored`.
