@@ -1,6 +1,6 @@
 # 13.9 A rotation and a clean stop discard receipts
 
-State: open
+State: partly fixed
 
 ## Found by
 
@@ -17,17 +17,22 @@ The rotation revokes the key of the receipt in the sender's mailbox. The fix of 
 
 ## Fix
 
-None was attempted. The recipient would have to seal the receipts of unexpired messages again at each rotation.
+After a rotation, the node seals the receipts of the agent's unexpired deliveries again (`inbox/receipt_resealing.rs`). The rotation's reply and a
+graceful stop wait for that, as for messages. A page is queued only once all other receipts have left.
+
+No hub tells a node whether a receipt has arrived. Repeating all would take 8.6 million receipts for each rotation at 100 messages a second,
+so the scan ends after 4,096 records. Receipts of failures are omitted, since each would add up to three entries to the session log.
 
 ## Tests
 
-`tests/regressions/test_key_changes.py`: `test_receipt_survives_a_rotation_and_a_stop` (expected to fail).
+`test_receipt_survives_a_rotation_and_a_stop` in `tests/regressions/test_key_changes.py`, and `receipts_at_the_hub_survive_a_rotation_and_a_stop` in
+`crates/sim/tests/scripted/identity/resealing.rs`. `receipts_beyond_the_resealing_limit_survive_a_rotation_and_a_stop` is the expected failure.
 
 ## Cost
 
-None.
+Up to 4,096 receipts for each rotation, recovery or move of an agent. The effect on mass rotations was not measured.
 
 ## Remaining
 
-A sender that was offline gets `expired` with `may_have_been_processed` for a processed message, if the recipient rotates after
-its acknowledgement and then stays stopped until the expiry.
+A sender that was offline still gets `expired` with `may_have_been_processed` if its recipient rotates and then stays stopped until the expiry, and
+either the message had failed there, or the recipient has over 4,096 records of finished messages.

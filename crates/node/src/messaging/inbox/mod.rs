@@ -23,6 +23,7 @@ mod poll;
 mod probes;
 mod pruning;
 mod queues;
+mod receipt_resealing;
 mod send_comparison;
 mod sender_checks;
 mod settle;
@@ -54,6 +55,7 @@ use self::downtime_expiry::DowntimeExpiry;
 use self::logged_claims::ClaimCollections;
 use self::mailbox_barriers::MailboxBarriers;
 use self::order::Gaps;
+pub(super) use self::receipt_resealing::ReceiptResealing;
 pub(super) use self::send_comparison::{derive_legacy_send_id, find_answered_expiry, is_claimed};
 use self::sender_checks::PendingChecks;
 use self::settle::{OverdueSettlements, Settlements};
@@ -91,6 +93,7 @@ pub(super) struct Inbox {
     /// For each agent that had claims at its latest attach, the version that reports them again.
     reported_claim_versions: HashMap<AgentId, StateVersion>,
     pub claim_collections: ClaimCollections,
+    pub receipt_resealing: ReceiptResealing,
     confirmation_timer: ConfirmationTimer,
     /// The unfinished messages that were dead letters.
     retried_messages: BTreeSet<InboxKey>,
@@ -134,6 +137,7 @@ impl Inbox {
             withheld_credit: WithheldCredit::default(),
             reported_claim_versions: HashMap::default(),
             claim_collections: ClaimCollections::default(),
+            receipt_resealing: ReceiptResealing::default(),
             confirmation_timer: ConfirmationTimer::default(),
             retried_messages: BTreeSet::new(),
             consumers: Consumers::default(),
@@ -210,6 +214,7 @@ impl Inbox {
 
     pub fn handle_attach(&mut self, services: &mut Services, agent: AgentId) {
         self.mailbox_barriers.reset_barriers(agent, services.now().monotonic);
+        self.receipt_resealing.handle_attach(agent);
         // A report of an earlier epoch may have been lost, although a later version is confirmed.
         for key in self.consumers.list_claims(agent) {
             if let Some(message) = self.get_unfinished(services.store(), key) {

@@ -115,6 +115,11 @@ impl ReceiptQueue {
         }
     }
 
+    /// Whether no receipt waits for the step's budget or for a window.
+    pub fn is_drained(&self) -> bool {
+        self.scheduled.is_empty() && self.blocked.is_empty()
+    }
+
     fn defer(&mut self, receipt: Receipt) {
         if self.deferred_count < MAX_RECEIPT_COUNT {
             self.deferred_count += 1;

@@ -48,3 +48,42 @@ fn rotation_reports_messages_that_it_cannot_resend() {
     assert!(simulation.now() < start + WAIT);
     assert!(info.witnessed && info.wait_reason.unwrap().contains("new key"));
 }
+
+/// Returns how many of `message_count` acknowledged messages their offline sender learns of, after
+/// their recipient has rotated and stopped.
+fn count_receipts_after_rotation(message_count: usize, request: RotateRequest) -> usize {
+    let (mut simulation, alice, bob) = start_with_agents();
+    simulation.stop_host(Host::Node(1), StopKind::Graceful);
+    let messages =
+        Vec::from_iter((0..message_count).map(|_| simulation.send_message(&alice, &bob, "")));
+    simulation.run_for(5 * SECOND);
+    simulation.stop_host(NODE, StopKind::Graceful);
+    simulation.start_host(Host::Node(1));
+    simulation.wait_until(|simulation| {
+        simulation.history().count_handler_runs(messages[message_count - 1]) == 1
+    });
+    simulation.run_for(5 * SECOND);
+
+    simulation.rotate_agent(&bob, request);
+    simulation.stop_host(Host::Node(1), StopKind::Graceful);
+    simulation.start_host(NODE);
+    simulation.run_for(WAIT);
+
+    let results = messages.into_iter().filter_map(|message| simulation.get_result(message));
+    results.flatten().filter(|outcome| outcome.failure.is_none()).count()
+}
+
+#[test]
+fn receipts_at_the_hub_survive_a_rotation_and_a_stop() {
+    for request in [RotateRequest::default(), RotateRequest::emergency(false)] {
+        assert_eq!(count_receipts_after_rotation(500, request), 500);
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 13.9: a rotation discards receipts")]
+fn receipts_beyond_the_resealing_limit_survive_a_rotation_and_a_stop() {
+    let receipt_count = count_receipts_after_rotation(4100, RotateRequest::default());
+    assert!(receipt_count >= 4096, "only {receipt_count} receipts were sealed again");
+    assert_eq!(receipt_count, 4100, "bug 13.9: a rotation discards receipts");
+}
