@@ -20,18 +20,23 @@ A migrated message has no send identity, so the recipient's clock decided, as in
 A migrated retry of a recovered sender is transmitted with an identity that is derived from its creation time and
 expiry.
 
+Version 0.1 stored no creation time, so its retry counts as accepted 7 days before its expiry.
+
+A copy that was sealed before the upgrade cannot be judged. In one history, a restored sender accepts a retry just before the first expiry. In another,
+it accepts a new message with the key just after it, with a shorter lifetime. If the recipient has never rotated, both copies have the same fields. Failing
+such copies, or asking for new ones, would lose the waiting mail of each sender that has ever recovered, or of each that is offline.
+
 ## Tests
 
-In `crates/node/src/messaging/inbox/send_comparison.rs`:
-`retry_repeats_a_record_without_a_digest_only_if_the_bodies_are_equal`.
-`timely_retry_without_an_identity_is_no_new_message` is the expected failure. No test in the repository covers the
-sender's derivation.
+In `crates/node/src/messaging/inbox/send_comparison.rs`: `retry_repeats_a_record_without_a_digest_only_if_the_bodies_are_equal`, and the expected
+failure `timely_retry_without_an_identity_is_no_new_message`. In `outbox/transmit.rs`: `migrated_retry_is_accepted_no_later_than_its_call`.
 
 ## Cost
 
 Such a retry fails as `sender_restored` if the first message is finished, as in 14.2.
 
+One of 0.1 also fails if its recipient has deleted the record of a message that expired in the 7 days before its own expiry.
+
 ## Remaining
 
-A restored sender's timely retry still runs twice if it arrives after the first expiry, and either 0.1 accepted it, or
-its copy was sealed before the upgrade and waited at a hub.
+A restored sender's timely retry still runs twice if its copy was sealed before the upgrade, waited at a hub, and arrives after the first expiry.

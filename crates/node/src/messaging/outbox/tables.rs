@@ -142,3 +142,33 @@ impl PendingMessage {
         self.task.map(|part| (agent, part.compute_task_id(agent, id)))
     }
 }
+
+#[cfg(test)]
+impl PendingMessage {
+    /// Returns a message as the migrations leave one of store format 1.
+    pub fn build_migrated(expires_at: Timestamp) -> Self {
+        Self {
+            position: 1,
+            recipient: AgentId::MIN,
+            hub_hint: None,
+            queue: None,
+            expires_at,
+            size_bytes: 0,
+            fingerprint: 0,
+            previous: None,
+            next: None,
+            min_recipient_sequence_number: 0,
+            recipient_sequence_number: None,
+            is_retry: false,
+            task: None,
+            created_at: None,
+            is_expiry_lowered: false,
+            run_time_expiry: expires_at,
+            sender_fence: 0,
+            token_digest: None,
+            send: None,
+            is_expiry_unverified: false,
+            successor_chain: ExpiryChain::default(),
+        }
+    }
+}

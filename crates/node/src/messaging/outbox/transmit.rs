@@ -381,8 +381,8 @@ impl Outbox {
             recipient_sequence_number,
             token_offer,
             send: message.send.or_else(|| {
-                derive_retry_identity(&message, sender_fence)
-                    .filter(|_| earlier_copies == EarlierCopies::OfLostSend)
+                (earlier_copies == EarlierCopies::OfLostSend)
+                    .then(|| derive_retry_identity(&message, sender_fence))
             }),
             ..build_content(services, stream, key, &message)
         };
@@ -451,11 +451,12 @@ pub(super) fn build_content(
     }
 }
 
-/// Returns the identity of a retry that version 0.2 accepted, which may repeat a lost send.
-fn derive_retry_identity(message: &PendingMessage, sender_fence: u32) -> Option<SendIdentity> {
-    let accepted_at = message.created_at?;
+/// Returns the identity of a retry that version 0.1 or 0.2 accepted, which may repeat a lost send.
+fn derive_retry_identity(message: &PendingMessage, sender_fence: u32) -> SendIdentity {
+    // Version 0.1 stored no such time. The earliest possible one overlaps every send that this may repeat.
+    let accepted_at = message.created_at.unwrap_or(message.expires_at - MAX_MESSAGE_TTL);
     let lifetime = message.expires_at.duration_since(accepted_at);
-    Some(SendIdentity {
+    SendIdentity {
         id: derive_legacy_send_id(message.expires_at),
         digest: None,
         accepted_at,
@@ -464,7 +465,7 @@ fn derive_retry_identity(message: &PendingMessage, sender_fence: u32) -> Option<
         sender_fence,
         may_repeat_lost_send: true,
         request_send_id: None,
-    })
+    }
 }
 
 fn fix_task_sequence_numbers(
@@ -480,5 +481,28 @@ fn fix_task_sequence_numbers(
         message.task =
             Some(TaskPart::Request { deadline, requester_sequence_number, worker_sequence_number });
         services.tasks.set_peer_sequence_number(services.context, task_key, worker_sequence_number);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zoweave_protocol::Timestamp;
+
+    use super::*;
+
+    #[test]
+    fn migrated_retry_is_accepted_no_later_than_its_call() {
+        let called_at = Timestamp(0) + 2 * MAX_MESSAGE_TTL;
+        for ttl in [MAX_MESSAGE_TTL / 1000, MAX_MESSAGE_TTL] {
+            for created_at in [None, Some(called_at)] {
+                let message = PendingMessage {
+                    created_at,
+                    ..PendingMessage::build_migrated(called_at + ttl)
+                };
+                let send = derive_retry_identity(&message, 1);
+                assert!(send.may_repeat_lost_send && send.accepted_at <= called_at);
+                assert_eq!(send.compute_expiry(), message.expires_at);
+            }
+        }
     }
 }
