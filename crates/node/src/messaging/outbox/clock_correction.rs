@@ -131,8 +131,12 @@ impl Outbox {
 
 /// Whether `expires_at` is too late for a lower bound of the hubs' time, which omits only downtime.
 pub(super) fn may_hubs_refuse(services: &Services, expires_at: Timestamp) -> bool {
-    let hub_time = estimate_hub_time(services.store(), services.expiry_time().run_time);
-    expires_at > hub_time + MAX_MESSAGE_TTL + services.context.config.settings.max_clock_skew
+    expires_at
+        > compute_max_accepted_expiry(services) + services.context.config.settings.max_clock_skew
+}
+
+pub(super) fn compute_max_accepted_expiry(services: &Services) -> Timestamp {
+    estimate_hub_time(services.store(), services.expiry_time().run_time) + MAX_MESSAGE_TTL
 }
 
 fn estimate_hub_time(store: &Store, run_time: Timestamp) -> Timestamp {

@@ -31,6 +31,8 @@ const LOGGED_FACTS: Table<FactKey, ([u8; 16], Option<FailureReason>)> =
 const UNCONFIRMED_FACTS: Table<FactKey, [u8; 16]> = Table::new(table_ids::OUTBOX_UNCONFIRMED_FACTS);
 /// The expiry of the agent's latest [`Fact::UnloggedTasks`].
 const UNLOGGED_TASKS: Table<AgentId, Timestamp> = Table::new(table_ids::OUTBOX_UNLOGGED_TASKS);
+/// The expiry of the agent's latest [`Fact::ChangedExpiries`].
+const CHANGED_EXPIRIES: Table<AgentId, Timestamp> = Table::new(table_ids::OUTBOX_CHANGED_EXPIRIES);
 /// How many rows of [`UNCONFIRMED_FACTS`] one report repeats.
 const MAX_REPEATED_FACT_COUNT: usize = 1024;
 
@@ -50,6 +52,9 @@ enum Fact {
     UnloggedTasks,
     /// Hubs accepted the expiry of a message with `is_expiry_unverified`, so it was not lowered.
     VerifiedExpiry(MessageId, Timestamp),
+    /// The agent has lowered the expiry of a message with `is_expiry_unverified`, or has failed one.
+    /// Stands for each such message whose `change_marker_expiry` is no later than this fact's expiry.
+    ChangedExpiries,
 }
 
 /// What each agent has reported since its latest attach.
@@ -114,13 +119,33 @@ impl FactReports {
         }
         let fact = Fact::Failed(key.1, message.send.map(|send| send.id), failure);
         let fact_key = (key.0, message.expires_at, key.1);
-        if may_have_lowered_expiry(services, key, message) {
-            // Hubs would keep this expiry for too long. A recovery fails the message, so a later
-            // state version suffices: it makes a restore cause that recovery.
+        if is_expiry_unverified(services, key, message) {
+            // Hubs would keep this expiry for too long. A recovery fails the message by the agent's
+            // marker, so a later state version suffices: it makes a restore cause that recovery.
+            self.log_changed_expiry(services, key.0, message);
             let digest = compute_digest(services, key.0, &fact);
             self.add_unconfirmed_fact(services, fact_key, digest);
         } else {
             self.log_fact(services, fact_key, fact);
+        }
+    }
+
+    /// Must precede the request for the version that a transmission or failure of `message` awaits.
+    /// The marker's row is never deleted, so a complete report has it even after its expiry.
+    pub fn log_changed_expiry(
+        &mut self,
+        services: &mut Services,
+        agent: AgentId,
+        message: &PendingMessage,
+    ) {
+        let stored_expiry = services.store().get(&CHANGED_EXPIRIES, &agent).unwrap_or_default();
+        let key = (agent, message.change_marker_expiry.max(stored_expiry), MessageId::MAX);
+        if stored_expiry < key.1 {
+            delete_logged_fact(services.store_mut(), (agent, MessageId::MAX), stored_expiry);
+            services.store_mut().put(&CHANGED_EXPIRIES, &agent, &key.1);
+        }
+        if stored_expiry < key.1 || services.store().contains(&UNCONFIRMED_FACTS, &key) {
+            self.log_fact(services, key, Fact::ChangedExpiries);
         }
     }
 
@@ -231,6 +256,18 @@ impl FactReports {
 
 /// Whether a state that a restore erased may have lowered the expiry of `message`.
 pub(super) fn may_have_lowered_expiry(
+    services: &Services,
+    key @ (agent, _): OutboxKey,
+    message: &PendingMessage,
+) -> bool {
+    let marker_expiry = message.change_marker_expiry;
+    is_expiry_unverified(services, key, message)
+        && (get_imported_expiry(services, agent, &Fact::ChangedExpiries) >= Some(marker_expiry)
+            || services.identity.may_lack_import(agent, message.sender_fence, marker_expiry))
+}
+
+/// Whether neither this state nor a lost one has found that hubs accept the expiry of `message`.
+fn is_expiry_unverified(
     services: &Services,
     (agent, id): OutboxKey,
     message: &PendingMessage,

@@ -24,7 +24,7 @@ const EXTENDED_FINISHED: Table<OutboxKey, (OldOutcome, Timestamp)> =
 /// The row of format 3 adds the fields from `send` on.
 const IDENTIFIED_PENDING: Table<
     OutboxKey,
-    (ExtendedMessage, Option<SendIdentity>, bool, ExpiryChain),
+    (ExtendedMessage, Option<SendIdentity>, bool, ExpiryChain, Timestamp),
 > = Table::new(table_ids::OUTBOX_PENDING);
 /// The row of format 3 adds `send`.
 const IDENTIFIED_FINISHED: Table<OutboxKey, (OldOutcome, Timestamp, Option<SendIdentity>)> =
@@ -64,7 +64,11 @@ pub const ADD_PENDING_IDENTITIES: Migration = Migration {
     name: "pending_identities",
     run_batch: |batch| {
         batch.rewrite_rows(&EXTENDED_PENDING, |store, key, old| {
-            store.put(&IDENTIFIED_PENDING, &key, &(old, None, false, ExpiryChain::default()));
+            store.put(
+                &IDENTIFIED_PENDING,
+                &key,
+                &(old, None, false, ExpiryChain::default(), Timestamp(0)),
+            );
         })
     },
 };

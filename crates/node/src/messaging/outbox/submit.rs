@@ -16,7 +16,7 @@ use zoweave_runtime::store::{AdmissionError, ReservePurpose};
 
 use super::Outbox;
 use super::accounts::{OUTBOX_QUOTA, build_outcome_account};
-use super::clock_correction::may_hubs_refuse;
+use super::clock_correction::{compute_max_accepted_expiry, may_hubs_refuse};
 use super::expiration::{MIN_OUTCOME_RETENTION, MessageRecord, delete_outcome};
 use super::stream::StreamKey;
 use super::tables::{BODIES, FINISHED, FinishedMessage, PendingMessage};
@@ -267,6 +267,7 @@ impl Outbox {
                 false => set_request_send_id(services.store_mut(), task_key, send.id),
             }
         }
+        let is_expiry_unverified = may_hubs_refuse(services, expires_at);
         let message = PendingMessage {
             position: self.next_position,
             recipient,
@@ -288,7 +289,10 @@ impl Outbox {
             token_digest: None,
             send: Some(send),
             successor_chain: Default::default(),
-            is_expiry_unverified: may_hubs_refuse(services, expires_at),
+            is_expiry_unverified,
+            change_marker_expiry: is_expiry_unverified
+                .then(|| compute_max_accepted_expiry(services))
+                .unwrap_or_default(),
         };
         if !services.is_active(agent) {
             contacts::record_unverified_send(services.context, (agent, id), message.position);

@@ -80,6 +80,9 @@ pub(super) struct PendingMessage {
     pub is_expiry_unverified: bool,
     /// The chain that its successor carries. Empty for a message of store format 1 or 2.
     pub successor_chain: ExpiryChain,
+    /// The expiry of the marker that a state logs before it lowers or fails a message with
+    /// `is_expiry_unverified`, and 0 for other messages. Hubs accept it whatever the node's clock read.
+    pub change_marker_expiry: Timestamp,
 }
 
 /// The pending messages below `end_position` whose deadline has passed at `time` have expired.
@@ -169,6 +172,7 @@ impl PendingMessage {
             send: None,
             is_expiry_unverified: false,
             successor_chain: ExpiryChain::default(),
+            change_marker_expiry: Timestamp(0),
         }
     }
 }

@@ -376,6 +376,9 @@ impl Outbox {
             .filter(|_| !mutation::is_removed(Rule::RecipientSequenceNumberIsFixed))
             .unwrap_or(peer_number);
         self.fact_reports.log_opened_task(services, key, &message);
+        if message.is_expiry_lowered {
+            self.fact_reports.log_changed_expiry(services, agent, &message);
+        }
         let envelope_key = message.build_envelope_key(key);
         let content = MessageContent {
             recipient_sequence_number,

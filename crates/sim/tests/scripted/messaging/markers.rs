@@ -212,7 +212,7 @@ fn cancellation_of_a_detached_agent_is_logged_at_its_next_attach() {
 
 /// Restores a backup with a 7-day message that was accepted after downtime, before any hub contact.
 /// `lookup_action` decides whether the lost state transmits it. Returns its failure.
-fn restore_long_lived_message(lookup_action: FrameAction) -> Option<Failure> {
+fn restore_long_lived_message(lookup_action: FrameAction, cancels_other: bool) -> Option<Failure> {
     let (mut simulation, alice, bob) = start_pair();
     simulation.stop_host(ALICE_NODE, StopKind::Graceful);
     simulation.run_for(Duration::from_mins(10));
@@ -220,8 +220,12 @@ fn restore_long_lived_message(lookup_action: FrameAction) -> Option<Failure> {
     simulation.start_host(ALICE_NODE);
     let request =
         SendRequest { ttl_ms: Some(7 * 86_400_000), ..SendRequest::new(bob.address, "order") };
-    let message = call_send(&mut simulation, &alice, request).unwrap();
+    let message = call_send(&mut simulation, &alice, request.clone()).unwrap();
     let backup = simulation.take_backup(ALICE_NODE);
+    if cancels_other {
+        let other = call_send(&mut simulation, &alice, request).unwrap();
+        simulation.call_node::<Vec<Outcome>>(0, OutboxCommand::Cancel(other.key()));
+    }
     simulation.filter_frames(lookup_action, |sender, _, frame| {
         sender == ALICE_NODE && matches!(frame, Frame::Lookup(_))
     });
@@ -247,17 +251,19 @@ fn restore_long_lived_message(lookup_action: FrameAction) -> Option<Failure> {
 
 #[test]
 fn restore_fails_no_message_whose_expiry_a_lost_state_has_verified() {
-    assert_eq!(restore_long_lived_message(FrameAction::Deliver), None);
+    assert_eq!(restore_long_lived_message(FrameAction::Deliver, false), None);
+}
+
+#[test]
+fn restore_fails_no_message_whose_expiry_no_state_has_verified() {
+    assert_eq!(restore_long_lived_message(FrameAction::Drop, false), None);
 }
 
 #[test]
 #[should_panic(expected = "bug 14.8: a restore fails an untransmitted message")]
-fn restore_fails_no_message_whose_expiry_no_state_has_verified() {
-    assert_eq!(
-        restore_long_lived_message(FrameAction::Drop),
-        None,
-        "bug 14.8: a restore fails an untransmitted message"
-    );
+fn restore_fails_no_unverified_message_because_another_was_canceled() {
+    let failure = restore_long_lived_message(FrameAction::Drop, true);
+    assert_eq!(failure, None, "bug 14.8: a restore fails an untransmitted message");
 }
 
 #[test]
@@ -283,4 +289,27 @@ fn retry_after_downtime_leaves_the_earlier_outcome_unchanged() {
             .map(|failure| failure.reason)
     });
     assert_eq!(reasons, [None, Some(FailureReason::OutcomeUnknown)]);
+}
+
+#[test]
+fn canceled_message_with_an_unverified_expiry_is_not_sent_after_a_restore() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.stop_host(ALICE_NODE, StopKind::Graceful);
+    simulation.run_for(Duration::from_mins(10));
+    simulation.isolate_host(ALICE_NODE);
+    simulation.start_host(ALICE_NODE);
+    let request =
+        SendRequest { ttl_ms: Some(7 * 86_400_000), ..SendRequest::new(bob.address, "canceled") };
+    let message = call_send(&mut simulation, &alice, request).unwrap();
+    let backup = simulation.take_backup(ALICE_NODE);
+    simulation.call_node::<Vec<Outcome>>(0, OutboxCommand::Cancel(message.key()));
+    simulation.heal_partitions();
+    simulation.wait_for_state(&alice, AgentState::Attached);
+    simulation.run_for(4 * SETTLE_TIME);
+
+    restore_node(&mut simulation, &alice, &backup);
+    simulation.run_for(10 * SETTLE_TIME);
+
+    assert!(get_message_info(&mut simulation, &alice, &message).outcome.failure.is_some());
+    assert_eq!(list_handled_payloads(&simulation, 1), [""; 0]);
 }
