@@ -18,21 +18,26 @@ A recovered sender failed the message only if hubs still refused its expiry.
 ## Fix
 
 The node stores its latest reading of a hub's clock, and marks a message whose expiry is too late by that reading. The
-mark ends once the expiry is lowered or acceptable. After a recovery, a marked message fails as `restored`. Messages
-that 0.1 or 0.2 accepted keep the earlier rule.
+mark ends once the expiry is lowered or acceptable. After a recovery, a marked message fails as `restored`.
+
+For a message that 0.2 accepted, the run time at its creation stands for that reading. A row of 0.1 has only its expiry, which is the same
+whether a fast clock wrote it, or a right one a week later. Only the first may have been lowered, and the second must be sent.
 
 ## Tests
 
 In `crates/sim/tests/scripted/messaging/send_identity.rs`:
 `backup_with_an_expiry_that_was_lowered_runs_no_handler_once_hubs_accept_it`.
-`tests/regressions/test_lowered_expiry.py` is the expected failure. It is skipped, in CI too, unless `PREVIOUS_BINARY` names a build of 0.2.
-With 0.2 the message was offered twice, and with 0.3 in that role once.
+`tests/regressions/test_lowered_expiry.py` is skipped, in CI too, unless `PREVIOUS_BINARY` names a build of 0.2.
+CI runs `message_of_format_2_shows_a_clock_that_was_ahead` in `crates/node/src/messaging/outbox/clock_correction.rs`, and the
+expected failure `message_of_format_1_shows_a_clock_that_was_ahead`.
 
 ## Cost
 
 One row is written for each new link. A restore can fail an untransmitted message that was accepted before the node had
 reached a hub, if its lifetime and the preceding downtime exceed 7 days.
 
+A recovery fails a message of 0.2 as `restored` if its lifetime and all earlier downtime of its node exceed 7 days.
+
 ## Remaining
 
-A message that 0.1 or 0.2 accepted under a clock days ahead has no mark. It runs twice if a backup from before the lowering is restored in the week before the wrong expiry.
+A message that 0.1 accepted under a clock days ahead has no mark, and neither has one of 0.2 whose clock was as far ahead when its store was created. It runs twice if a backup from before the lowering is restored in the week before the wrong expiry.

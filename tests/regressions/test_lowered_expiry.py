@@ -14,7 +14,6 @@ MAX_TTL_MS = 7 * 86_400_000
 REFUSAL_SECONDS = 60
 
 
-@pytest.mark.known_bug("2.12")
 @pytest.mark.skipif("PREVIOUS_BINARY" not in os.environ, reason="PREVIOUS_BINARY must name 0.2")
 def test_message_that_the_previous_release_accepted_runs_once(cluster):
     current_binary, cluster.binary = cluster.binary, os.environ["PREVIOUS_BINARY"]

@@ -96,7 +96,9 @@ impl Outbox {
             && may_hubs_refuse(services, message.expires_at);
         // A lost state may have sent the message with an expiry that has passed, so that its recipient
         // has deleted the deduplication record. That holds even if hubs accept `expires_at` by now.
-        if (is_refused || may_have_lowered_expiry(services, key, message))
+        if (is_refused
+            || may_have_lowered_expiry(services, key, message)
+            || may_hubs_have_refused_migrated(message, max_skew))
             && services.get_fence(agent) != message.sender_fence
         {
             return Err(FailureReason::Restored);
@@ -135,6 +137,16 @@ pub(super) fn may_hubs_refuse(services: &Services, expires_at: Timestamp) -> boo
         > compute_max_accepted_expiry(services) + services.context.config.settings.max_clock_skew
 }
 
+/// As [`may_hubs_refuse`] at the creation of a message of store format 2, which has no reading of a
+/// hub's clock. The run time starts at the wall time, and is a lower bound that omits all downtime.
+fn may_hubs_have_refused_migrated(message: &PendingMessage, max_skew: Duration) -> bool {
+    let is_unchecked = message.send.is_none() && !message.is_expiry_lowered;
+    message.created_at.filter(|_| is_unchecked).is_some_and(|created_at| {
+        let run_time = message.run_time_expiry - message.expires_at.duration_since(created_at);
+        message.expires_at > run_time + MAX_MESSAGE_TTL + max_skew
+    })
+}
+
 pub(super) fn compute_max_accepted_expiry(services: &Services) -> Timestamp {
     estimate_hub_time(services.store(), services.expiry_time().run_time) + MAX_MESSAGE_TTL
 }
@@ -146,4 +158,38 @@ fn estimate_hub_time(store: &Store, run_time: Timestamp) -> Timestamp {
 
 fn compute_offset_ms(ExpiryTime { wall, run_time }: ExpiryTime) -> i128 {
     i128::from(wall.0) - i128::from(run_time.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DAY: Duration = Duration::from_hours(24);
+    const MAX_SKEW: Duration = Duration::from_mins(5);
+    const RUN_TIME: Timestamp = Timestamp(1_700_000_000_000);
+
+    #[test]
+    fn message_of_format_2_shows_a_clock_that_was_ahead() {
+        let may_be_refused = |clock_error: Duration, ttl: Duration| {
+            let message = PendingMessage {
+                created_at: Some(RUN_TIME + clock_error),
+                run_time_expiry: RUN_TIME + ttl,
+                ..PendingMessage::build_migrated(RUN_TIME + clock_error + ttl)
+            };
+            may_hubs_have_refused_migrated(&message, MAX_SKEW)
+        };
+        assert!(may_be_refused(7 * DAY, DAY));
+        assert!(!may_be_refused(6 * DAY, DAY));
+        assert!(!may_be_refused(MAX_SKEW, MAX_MESSAGE_TTL));
+    }
+
+    #[test]
+    #[should_panic(expected = "bug 2.12: a restored message of format 1 is sent again")]
+    fn message_of_format_1_shows_a_clock_that_was_ahead() {
+        let message = PendingMessage::build_migrated(RUN_TIME + 8 * DAY);
+        assert!(
+            may_hubs_have_refused_migrated(&message, MAX_SKEW),
+            "bug 2.12: a restored message of format 1 is sent again"
+        );
+    }
 }
