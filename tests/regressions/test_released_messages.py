@@ -9,7 +9,7 @@ KNOWN_BUG = pytest.mark.known_bug("10.10")
 
 @pytest.mark.parametrize(
     ("release_count", "is_detached"),
-    [(1, False), pytest.param(9, False, marks=KNOWN_BUG), pytest.param(1, True, marks=KNOWN_BUG)],
+    [(1, False), pytest.param(9, False, marks=KNOWN_BUG), (1, True)],
 )
 def test_released_message_survives_a_restore(cluster, release_count, is_detached):
     hub = cluster.start_hubs(2, has_proxies=True)[0]
@@ -23,7 +23,10 @@ def test_released_message_survives_a_restore(cluster, release_count, is_detached
             recipient.stop()
             cluster.set_partition([recipient])
             recipient.start()
-        recipient.settle_messages([claim], consumer, "release")
+            # A detached agent applies no settlement, but its consumer can close.
+            recipient.poll_inbox(consumer, 0, close=True)
+        else:
+            recipient.settle_messages([claim], consumer, "release")
     cluster.unblock_paths()
     recipient.wait_for_state("bob", "attached", timeout=90)
     backup = recipient.create_backup()

@@ -277,6 +277,7 @@ impl Pipeline {
             }
             Event::AgentRecovered { agent, .. } => {
                 self.outbox.record_recovery(services, agent);
+                self.inbox.unreported_releases.discard_markers(agent);
                 self.end_tasks(services, agent, FailureReason::Restored);
                 self.inbox.fail_claimed_messages(services, agent);
             }

@@ -4,9 +4,10 @@
 //! stream were claimed. A marker has the claim's expiry, so a horizon that covers one covers both.
 
 use serde::Serialize;
+use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::content::Disposition;
 use zoweave_protocol::session_log::LoggedClaim;
-use zoweave_protocol::{FailureReason, SendId, Timestamp};
+use zoweave_protocol::{AgentId, FailureReason, SendId, Timestamp};
 
 use super::logged_claims::may_have_lost_claim;
 use super::tables::{InboxKey, InboxMessage, UNFINISHED};
@@ -92,20 +93,47 @@ pub fn list_outcome_markers(services: &Services, receipt: &Receipt) -> Vec<Logge
     markers
 }
 
-/// Reports that a claimed message returns to its queue. The caller stores `message`.
-pub(super) fn report_release(services: &mut Services, key: InboxKey, message: &mut InboxMessage) {
-    // A recovery ends every task, and fails each message that a handler may have started.
-    if message.is_claimed()
-        && message.copy.task.is_none()
-        && message.failed_attempt_count == 0
-        && message.release_count < MAX_RELEASE_COUNT
-        && services.is_attached(key.agent)
-        && try_charge_marker(services, key.agent, MarkerKind::Release, message.copy.expires_at)
-    {
-        message.release_count += 1;
-        let marker = Marker::Released(message.send.id, message.release_count);
-        let marker = build_marker(services, key, message.copy.expires_at, marker);
-        services.identity.report_claim(services.context, key.agent, marker);
+/// The markers of the releases that each detached agent has made. The quota bounds them.
+#[derive(Default)]
+pub struct UnreportedReleases(HashMap<AgentId, Vec<LoggedClaim>>);
+
+impl UnreportedReleases {
+    /// Reports that a claimed message returns to its queue. The caller stores `message`.
+    pub(super) fn report_release(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        message: &mut InboxMessage,
+    ) {
+        // A recovery ends every task, and fails each message that a handler may have started.
+        if message.is_claimed()
+            && message.copy.task.is_none()
+            && message.failed_attempt_count == 0
+            && message.release_count < MAX_RELEASE_COUNT
+            && try_charge_marker(services, key.agent, MarkerKind::Release, message.copy.expires_at)
+        {
+            message.release_count += 1;
+            let marker = Marker::Released(message.send.id, message.release_count);
+            let marker = build_marker(services, key, message.copy.expires_at, marker);
+            if services.is_attached(key.agent) {
+                services.identity.report_claim(services.context, key.agent, marker);
+            } else {
+                self.0.entry(key.agent).or_default().push(marker);
+            }
+        }
+    }
+
+    /// An attach without a recovery shows that no other state has claimed the messages meanwhile.
+    pub(super) fn handle_attach(&mut self, services: &mut Services, agent: AgentId) {
+        if services.is_attached(agent) {
+            for marker in self.0.swap_remove(&agent).unwrap_or_default() {
+                services.identity.report_claim(services.context, agent, marker);
+            }
+        }
+    }
+
+    pub fn discard_markers(&mut self, agent: AgentId) {
+        self.0.swap_remove(&agent);
     }
 }
 

@@ -47,6 +47,7 @@ use zoweave_runtime::{RequestId, Store, Timers};
 
 use self::accounts::{Accounts, build_finished_account};
 use self::claim_ahead::ConfirmationTimer;
+use self::claim_markers::UnreportedReleases;
 pub(super) use self::claim_markers::list_outcome_markers;
 pub use self::claims::read_claims;
 use self::consumers::{Claim, Consumers};
@@ -97,6 +98,7 @@ pub(super) struct Inbox {
     confirmation_timer: ConfirmationTimer,
     /// The unfinished messages that were dead letters.
     retried_messages: BTreeSet<InboxKey>,
+    pub unreported_releases: UnreportedReleases,
     consumers: Consumers,
     settlements: Settlements,
     overdue_settlements: OverdueSettlements,
@@ -140,6 +142,7 @@ impl Inbox {
             receipt_resealing: ReceiptResealing::default(),
             confirmation_timer: ConfirmationTimer::default(),
             retried_messages: BTreeSet::new(),
+            unreported_releases: UnreportedReleases::default(),
             consumers: Consumers::default(),
             settlements: Settlements::default(),
             overdue_settlements: OverdueSettlements::default(),
@@ -215,6 +218,7 @@ impl Inbox {
     pub fn handle_attach(&mut self, services: &mut Services, agent: AgentId) {
         self.mailbox_barriers.reset_barriers(agent, services.now().monotonic);
         self.receipt_resealing.handle_attach(agent);
+        self.unreported_releases.handle_attach(services, agent);
         // A report of an earlier epoch may have been lost, although a later version is confirmed.
         for key in self.consumers.list_claims(agent) {
             if let Some(message) = self.get_unfinished(services.store(), key) {

@@ -16,7 +16,6 @@ use zoweave_protocol::collections::{Entry, HashMap};
 use zoweave_protocol::{AgentId, MessageId, Name};
 use zoweave_runtime::Store;
 
-use super::claim_markers::report_release;
 use super::tables::{InboxKey, InboxMessage, State, UNFINISHED};
 use super::{Inbox, ReadyMessage};
 use crate::messaging::services::Services;
@@ -158,13 +157,13 @@ impl Inbox {
         state: State,
     ) {
         self.vacate_task(services, key, message);
-        report_release(services, key, message);
+        self.unreported_releases.report_release(services, key, message);
         self.set_state(services.store_mut(), key, message, state);
         while let Some(later_key) = self.streams.find_unseen_claim(key, message) {
             let later = self.get_unfinished(services.store(), later_key);
             let Some(mut later) = later.filter(InboxMessage::is_claimed) else { break };
             self.vacate_task(services, later_key, &later);
-            report_release(services, later_key, &mut later);
+            self.unreported_releases.report_release(services, later_key, &mut later);
             self.set_state(services.store_mut(), later_key, &mut later, State::Queued);
         }
     }

@@ -313,3 +313,35 @@ fn canceled_message_with_an_unverified_expiry_is_not_sent_after_a_restore() {
     assert!(get_message_info(&mut simulation, &alice, &message).outcome.failure.is_some());
     assert_eq!(list_handled_payloads(&simulation, 1), [""; 0]);
 }
+
+#[test]
+fn release_of_a_detached_agent_counts_only_if_no_recovery_follows() {
+    for is_stale in [false, true] {
+        let (mut simulation, alice, bob) = start_pair();
+        simulation.set_consumer_mode(1, ConsumerMode::Idle);
+        let message = simulation.send_message(&alice, &bob, "released");
+        simulation.run_for(SETTLE_TIME);
+        let mut consumer = PollRequest { lease_ms: 600_000, ..create_consumer("closing", 1) };
+        assert_eq!(poll_inbox(&mut simulation, &mut consumer).len(), 1);
+        let claimed_backup = simulation.take_backup(BOB_NODE);
+        if is_stale {
+            let reply = simulation.send_message(&bob, &alice, "makes the first backup stale");
+            simulation.assert_delivered(reply);
+        }
+        simulation.isolate_host(BOB_NODE);
+        simulation.restore_host(BOB_NODE, &claimed_backup);
+        poll_inbox(&mut simulation, &mut PollRequest { close: true, ..consumer });
+        simulation.heal_partitions();
+        simulation.wait_for_state(&bob, AgentState::Attached);
+        simulation.run_for(4 * SETTLE_TIME);
+        let backup = simulation.take_backup(BOB_NODE);
+        let reply = simulation.send_message(&bob, &alice, "makes the second backup stale");
+        simulation.assert_delivered(reply);
+
+        restore_node(&mut simulation, &bob, &backup);
+        simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+
+        let reason = simulation.wait_for_outcome(message).failure.map(|failure| failure.reason);
+        assert_eq!(reason, is_stale.then_some(FailureReason::OutcomeUnknown));
+    }
+}
