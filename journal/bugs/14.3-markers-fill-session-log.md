@@ -32,6 +32,11 @@ In `crates/sim/tests/scripted/messaging/markers.rs`: `releases_take_a_bounded_sh
 One more row is written for each marker. Beyond the quotas, a restore acts as in 0.2: it fails a released message, and
 any task that is opened with `retry` until about an hour after the last unlogged request's expiry.
 
+## Rejected option
+
+A quota for failures was designed and not built. Beyond it, a restore would have to fail every untransmitted message of the backup, and would send
+canceled ones again that had been transmitted. Both now begin at 32,768 entries, and would begin at the quota.
+
 ## Remaining
 
 A restore can still fail unclaimed mail with fewer than 32,768 logged claims, because markers count as claims, and those

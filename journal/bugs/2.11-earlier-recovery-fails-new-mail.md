@@ -32,6 +32,12 @@ also fails a repeated request.
 
 One entry in the session log for each keyed task.
 
+## Failed attempt
+
+The pin in the backup looks like a better lower bound than 0 for the number of a lost send. It is none: an operator can restore an older backup, run it, and
+then restore a newer one. Without an entry for each keyed message, two histories leave the same disks: the lost state sent this key to the recipient's
+lost state, or it sent another. The libraries give every message a key, so such entries would fill the log of each busy sender, as in [14.3](14.3-markers-fill-session-log.md).
+
 ## Remaining
 
 For 7 days after its own recovery, a sender's new message with `retry` still fails as `outcome_unknown` if its recipient

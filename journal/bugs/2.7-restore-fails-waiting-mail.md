@@ -28,6 +28,11 @@ In `crates/sim/tests/scripted/messaging/send_identity.rs`:
 
 That of the [send identity](../send-identity.md).
 
+## Why no bounded entry suffices
+
+An entry of fixed size has fewer values than there are sets of claimed messages. So two histories leave the same entry and the same backup, although only
+one has claimed a given waiting message. Offering it would run its handler twice there, so both must fail it. A larger entry or a filter only raises the threshold.
+
 ## Remaining
 
 After a restore of an agent whose log entry has dropped claims, waiting mail that expires before the latest dropped

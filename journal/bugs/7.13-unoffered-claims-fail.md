@@ -17,7 +17,7 @@ it fails every logged claim. See [the measurements](../inbox-session-log.md#rece
 
 ## Fix
 
-Not attempted yet. A primary that told the next process its last confirmed version could save the claims that it never confirmed,
+None is in the code. A primary that told the next process its last confirmed version could save the claims that it never confirmed,
 as under saturation. That cannot save one whose confirmation was in transit.
 
 ## Tests
@@ -28,6 +28,20 @@ Expected to fail. In `crates/sim/tests/scripted/messaging/final_outcomes.rs`:
 ## Cost
 
 None so far.
+
+## Failed attempt
+
+Commit `15d92a09` keeps each agent's open claims in the primary's memory, and a recovered node offers them to their consumers again. A review of
+its code rejected it. These findings come from reading, and were not run:
+
+- It can run a handler twice. An open claim names its consumer by a digest whose inputs are all on the node's disk. A thief who attaches with a copy can
+  report any finished claim of that consumer as open. The restored owner then offers it to a consumer that has forgotten it.
+- In `cloned-identity`, the stolen copy's leases of 5 s end before the owner returns. The commit extends them to 20 s in every copied store, which
+  overrides `lease_ms` and has no other reason.
+- Any login with the current key stops the agent's claims for 10 s, and an agent in `conflict` never answers a settlement.
+- A running handler's message no longer fails at a restore, which `test_restore_neither_stops_a_worker_nor_exceeds_its_concurrency` awaits.
+
+A further attempt could add the node's process id, which the consumer's cursor has and the disk lacks, to that digest. That would cover a restore, but no takeover.
 
 ## Remaining
 
