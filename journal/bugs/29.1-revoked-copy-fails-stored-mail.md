@@ -1,6 +1,6 @@
 # 29.1 A revoked copy's block fails a restored node's mail
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -18,8 +18,15 @@ inbox then fails waiting messages for good.
 
 ## Fix
 
-None yet. Such a block could withhold mail without failing it.
+Only a stored rule fails a message. A block from an unverified or revoked list makes the sender's check pending, so the
+message stays in the inbox. Such blocks last until a majority has returned a list that is not revoked. Discarding them at the
+change of the key would offer the withheld messages before the new list is read.
 
 ## Tests
 
-Expected to fail: `test_block_of_a_revoked_copy_fails_no_mail` in `tests/regressions/test_access_key_changes.py`.
+`test_block_of_a_revoked_copy_fails_no_mail` in `tests/regressions/test_access_key_changes.py`.
+
+## Cost
+
+Meanwhile a blocked sender's messages take space in the inbox, and it learns of the block later. Its cancellation of its own task
+still takes effect.

@@ -45,7 +45,7 @@ def assert_sender_is_blocked(node, peer, address):
     assert peer.get_outcome(message, 20_000)["failure"]["reason"] == "blocked"
 
 
-@pytest.mark.parametrize("has_copy_blocked", [False, mark_known_bug("29.1", True)])
+@pytest.mark.parametrize("has_copy_blocked", [False, True])
 def test_block_of_a_revoked_copy_fails_no_mail(cluster, has_copy_blocked):
     node, peer, alice, bob = start_pair(cluster)
     remove_secret(cluster, node)

@@ -20,6 +20,8 @@ const ACCESS_RULES: Table<String, (Selector, Access)> = Table::new(table_ids::AC
 
 pub(crate) struct AccessRules {
     rules: BTreeMap<Selector, Access>,
+    /// For each provisional block in `rules`, the stored rule with its selector.
+    shadowed_rules: BTreeMap<Selector, Option<Access>>,
     /// The digest of the running command's token, while a hub may still report it as revoked.
     pub unverified_token: Option<Digest>,
     /// A hub that may have later revocations, and whose invitation a restore has erased.
@@ -31,6 +33,7 @@ impl AccessRules {
         let rows = store.scan(&ACCESS_RULES, .., usize::MAX).into_iter();
         Self {
             rules: rows.map(|(_, rule)| rule).collect(),
+            shadowed_rules: BTreeMap::new(),
             unverified_token: None,
             awaited_hub: None,
         }
@@ -38,25 +41,43 @@ impl AccessRules {
 
     /// Blocks `selector` in memory only, until [`Self::discard_provisional_blocks`].
     pub(super) fn add_provisional_block(&mut self, selector: Selector) {
-        self.rules.insert(selector, Access::Block);
+        let stored = self.rules.insert(selector.clone(), Access::Block);
+        self.shadowed_rules.entry(selector).or_insert(stored);
     }
 
-    pub(super) fn discard_provisional_blocks(&mut self, store: &Store) {
-        self.rules = Self::load(store).rules;
+    pub(super) fn has_provisional_blocks(&self) -> bool {
+        !self.shadowed_rules.is_empty()
+    }
+
+    pub(super) fn discard_provisional_blocks(&mut self) {
+        for (selector, stored) in std::mem::take(&mut self.shadowed_rules) {
+            match stored {
+                Some(access) => self.rules.insert(selector, access),
+                None => self.rules.remove(&selector),
+            };
+        }
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (&Selector, &Access)> {
         self.rules.iter()
     }
 
+    /// Ignores provisional blocks, since a thief may have written them.
     pub(super) fn is_allowed(&self, recipient: &Name, sender: AgentId) -> bool {
-        let selectors = [
-            (Some(recipient.clone()), Some(sender)),
-            (None, Some(sender)),
-            (Some(recipient.clone()), None),
-            (None, None),
-        ];
-        selectors.iter().find_map(|selector| self.rules.get(selector)) != Some(&Access::Block)
+        let get_stored = |selector: &Selector| match self.shadowed_rules.get(selector) {
+            Some(stored) => *stored,
+            None => self.rules.get(selector).copied(),
+        };
+        list_matching_selectors(recipient, sender).iter().find_map(get_stored)
+            != Some(Access::Block)
+    }
+
+    /// Whether a hub's list may block `sender`, whose messages must then neither be offered nor fail.
+    pub(crate) fn is_withheld(&self, recipient: &Name, sender: AgentId) -> bool {
+        let get_rule = |selector: &Selector| self.rules.get(selector).copied();
+        !self.shadowed_rules.is_empty()
+            && list_matching_selectors(recipient, sender).iter().find_map(get_rule)
+                == Some(Access::Block)
     }
 
     /// Sets the rule for `selector`, or removes it if `access` is `None`.
@@ -78,6 +99,7 @@ impl AccessRules {
             store.delete(&ACCESS_RULES, &key);
             self.rules.remove(&selector);
         }
+        self.shadowed_rules.remove(&selector);
         Ok(describe_rule(selector, access))
     }
 
@@ -96,6 +118,16 @@ impl AccessRules {
             .map(|(selector, access)| describe_rule(selector.clone(), Some(*access)));
         Ok(Page { items: items.collect(), next })
     }
+}
+
+/// Returns the most specific selector first.
+fn list_matching_selectors(recipient: &Name, sender: AgentId) -> [Selector; 4] {
+    [
+        (Some(recipient.clone()), Some(sender)),
+        (None, Some(sender)),
+        (Some(recipient.clone()), None),
+        (None, None),
+    ]
 }
 
 fn describe_rule((agent, sender): Selector, access: Option<Access>) -> AccessRule {

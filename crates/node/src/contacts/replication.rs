@@ -266,15 +266,17 @@ impl AccessReplication {
     }
 
     /// A thief may have written a revoked list, and a single hub may have missed the revocation. Until
-    /// that is ruled out, only the list's blocks apply, and only in memory.
+    /// that is ruled out, only the list's blocks apply: they withhold messages, and are not stored.
     fn apply_pending_rules(&mut self, context: &mut Context, identity: &Identity) {
-        if self.pending_rules.is_empty() {
+        if self.pending_rules.is_empty() && !context.access_rules.has_provisional_blocks() {
             return;
         }
         if self.group_reads.is_complete()
             && context.access_rules.awaited_hub.is_none()
             && !self.is_list_revoked(&context.io.store)
         {
+            // A former list's blocks apply until this point, since the current list may repeat them.
+            context.access_rules.discard_provisional_blocks();
             let rules = self.take_pending_rules();
             return self.merge_hub_entries(context, identity, rules);
         }
@@ -638,7 +640,6 @@ impl AccessReplication {
         self.hub_copies.clear();
         self.group_reads = GroupReads::default();
         self.foreign_lists.cancel_reads(context);
-        context.access_rules.discard_provisional_blocks(&context.io.store);
         let revocations = (lists.into_iter().skip(1))
             .map(|list| AccessEntry { revision: 0, change: AccessChange::RevokedList(list) });
         let entries =

@@ -11,7 +11,7 @@ use super::Inbox;
 use super::accounts::QueueKey;
 use super::consumers::Subscription;
 use super::tables::{InboxKey, InboxMessage, UNCHECKED_RETRIES};
-use super::validity::is_blocked;
+use super::validity::{is_blocked, is_withheld};
 use crate::messaging::services::Services;
 use crate::pins::{Freshness, SenderRejection};
 
@@ -43,6 +43,9 @@ pub(super) fn check_sender(
     }
     if is_blocked(services, key) {
         return SenderStatus::Blocked;
+    }
+    if is_withheld(services, key) {
+        return SenderStatus::Pending;
     }
     let Services { pins, context, .. } = services;
     let (tip, issued_at) = (message.copy.sender_tip, message.copy.notice_issued_at);

@@ -201,6 +201,11 @@ fn find_fenced_task_reason(
     }
 }
 
+pub(super) fn is_withheld(services: &Services, key: InboxKey) -> bool {
+    (services.identity.get_agent(key.agent))
+        .is_some_and(|agent| services.context.access_rules.is_withheld(agent.name(), key.sender))
+}
+
 pub(super) fn is_blocked(services: &Services, key: InboxKey) -> bool {
     (services.identity.get_agent(key.agent))
         .is_some_and(|agent| !contacts::is_allowed(services.context, agent.name(), key.sender))
