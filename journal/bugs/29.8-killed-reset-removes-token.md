@@ -1,6 +1,6 @@
 # 29.8 After a killed `token --reset`, the node does not start
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -16,8 +16,9 @@ The command was killed between its two renames. `api.token` was missing, and `no
 
 ## Fix
 
-None yet. A hard link could mark the old token, so that one rename replaces it.
+`node run` creates a missing default token. A hard link as the marker was rejected: a running node could see it before the
+rename, and replace the token that the command prints.
 
 ## Tests
 
-Expected to fail: `test_node_starts_after_a_killed_reset` in `tests/regressions/test_access_key_changes.py`.
+`test_node_starts_after_a_killed_reset` in `tests/regressions/test_access_key_changes.py`.

@@ -146,7 +146,7 @@ def test_forgotten_agent_gets_no_notice_for_a_revoked_key(cluster, has_second_re
 
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="strace sends the signal")
-@pytest.mark.parametrize("rename_number", [None, mark_known_bug("29.8", 2)])
+@pytest.mark.parametrize("rename_number", [None, 2])
 def test_node_starts_after_a_killed_reset(cluster, rename_number):
     node = cluster.start_node("node", cluster.start_hubs(2)[0])
     node.stop()

@@ -129,6 +129,14 @@ impl Tokens {
         Ok(files::read_text(&self.secrets_directory.join(DEFAULT_TOKEN_FILE))?)
     }
 
+    /// A reset that is killed between its two renames leaves no default token.
+    pub(crate) fn read_or_create_default_token(&self) -> Result<String, TokenError> {
+        match self.secrets_directory.join(DEFAULT_TOKEN_FILE).symlink_metadata() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => self.reset_default_token(),
+            _ => self.read_default_token(),
+        }
+    }
+
     /// Replaces the default token, which revokes the previous one. If the new token cannot be written,
     /// nothing changes.
     pub fn reset_default_token(&self) -> Result<String, TokenError> {

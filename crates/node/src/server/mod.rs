@@ -28,7 +28,7 @@ pub async fn run_node(
     directory.check_rotation_secret()?;
     crate::access_journal::read_entries(&directory.common.secrets_directory, 0)?;
     let tokens = directory.open_tokens();
-    tokens.read_default_token().map_err(std::io::Error::other)?;
+    tokens.read_or_create_default_token().map_err(std::io::Error::other)?;
     let federation = config.federation.clone();
     let hub_name = federation.format_hub_name(config.read_default_hub());
     let source = format!("node {} of hub {hub_name}", directory.listen);
