@@ -1,6 +1,6 @@
 # 29.7 After `restore --empty`, an upgraded node accepts another node's secret
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -17,9 +17,9 @@ The fix of 22.3 relies on `rotation.tags`, which only 0.3's `export-secret --rem
 
 ## Fix
 
-None yet. The node's start, or `restore`, could record the tags of the stored agents there.
+A node that starts with agents, but with neither a secret nor `rotation.tags`, writes its agents' tags there.
 
 ## Tests
 
-Expected to fail: `test_upgraded_and_emptied_node_accepts_only_its_own_secret` in `tests/regressions/test_upgraded_secrets.py`.
+`test_upgraded_and_emptied_node_accepts_only_its_own_secret` in `tests/regressions/test_upgraded_secrets.py`.
 It needs a build of the earlier release.

@@ -80,7 +80,7 @@ def test_upgraded_node_writes_the_list_of_a_replaced_secret(cluster, release):
     assert_promise(get_status() == 401, f"status={get_status()}")
 
 
-@pytest.mark.parametrize("release", [None, mark_known_bug("29.7", "0.2")])
+@pytest.mark.parametrize("release", [None, "0.2"])
 def test_upgraded_and_emptied_node_accepts_only_its_own_secret(cluster, release):
     select_release(cluster, release)
     hubs = cluster.start_hubs(2)

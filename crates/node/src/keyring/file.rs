@@ -64,8 +64,7 @@ impl FileKeyring {
             return Err(KeyringError::ChangedSecretFile { path });
         }
         let tags = Vec::from_iter(exported.iter().map(RotationSecret::derive_owner_tag));
-        let text = serde_json::to_string(&tags).expect("owner tags are serializable");
-        self.write_tail(EXPORTED_TAGS_FILE_NAME, 0, &text)?;
+        self.store_exported_tags(&tags)?;
         std::fs::remove_file(&path)
             .and_then(|()| files::sync_parent_directory(&path))
             .map_err(convert_error)
@@ -206,8 +205,13 @@ impl KeyringStorage for FileKeyring {
     }
 
     fn load_exported_tags(&self) -> Result<Vec<OwnerTag>, KeyringError> {
-        // A crash can cut the file short only while the secret file still exists.
+        // A crash can cut the file short only while the secret file or the store has the tags.
         Ok(serde_json::from_str(&self.read_file(EXPORTED_TAGS_FILE_NAME)?).unwrap_or_default())
+    }
+
+    fn store_exported_tags(&self, tags: &[OwnerTag]) -> Result<(), KeyringError> {
+        let text = serde_json::to_string(tags).expect("owner tags are serializable");
+        self.write_tail(EXPORTED_TAGS_FILE_NAME, 0, &text)
     }
 
     fn load_journal(&self) -> Result<Vec<JournalEntry>, KeyringError> {

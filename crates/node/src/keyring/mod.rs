@@ -15,7 +15,7 @@ pub use self::file::{
 };
 
 /// The node's state machine reads this only at start, for an operator's command and during a
-/// recovery. A write runs on a worker thread, and is durable when it returns.
+/// recovery. A write is durable when it returns, and after the start it runs on a worker thread.
 pub trait KeyringStorage: std::fmt::Debug + Send + Sync {
     /// Returns the secrets from oldest to newest, or none if they are kept elsewhere or encrypted.
     fn load_secrets(&self) -> Result<Vec<RotationSecret>, KeyringError>;
@@ -25,6 +25,11 @@ pub trait KeyringStorage: std::fmt::Debug + Send + Sync {
     /// Returns the tags of the secrets that were taken off the host, if the storage records them.
     fn load_exported_tags(&self) -> Result<Vec<OwnerTag>, KeyringError> {
         Ok(Vec::new())
+    }
+
+    /// Replaces the result of [`Self::load_exported_tags`].
+    fn store_exported_tags(&self, _tags: &[OwnerTag]) -> Result<(), KeyringError> {
+        Ok(())
     }
 
     /// The revocations keep their order, and so do the other entries.

@@ -81,6 +81,7 @@ impl Keys {
         for (id, _) in context.io.store.scan(&tables::FOREIGN_MOVES, .., usize::MAX) {
             keys.foreign_hubs.extend(keys.find_foreign_hub(context, id));
         }
+        keys.record_exported_tags();
         keys
     }
 

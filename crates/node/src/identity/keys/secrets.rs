@@ -313,6 +313,21 @@ impl Keys {
         registered.chain(self.secrets.recorded_tags.iter().copied())
     }
 
+    /// Records the agents' tags if the secret left the host without a record, as it did before release 0.3.
+    pub(super) fn record_exported_tags(&self) {
+        let agents = self.iter().filter(|controller| !controller.is_permanently_inactive());
+        let tags: HashSet<_> =
+            agents.map(|controller| controller.registration().owner_tag).collect();
+        let storage = &self.secrets.storage;
+        if !tags.is_empty()
+            && storage.load_secrets().is_ok_and(|secrets| secrets.is_empty())
+            && storage.load_exported_tags().is_ok_and(|tags| tags.is_empty())
+            && let Err(error) = storage.store_exported_tags(&Vec::from_iter(tags))
+        {
+            tracing::warn!(%error, "cannot record the owner tags of the absent rotation secret");
+        }
+    }
+
     /// Fails if the secrets that `request` supplied are all unknown to a node that knows any.
     pub fn check_supplied_secrets(&mut self, request: RequestId) -> Result<(), ApiError> {
         let supplied = self.secrets.get_supplied_secrets(request);
