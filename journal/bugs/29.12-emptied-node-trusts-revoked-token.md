@@ -1,6 +1,6 @@
 # 29.12 An emptied node without its secret gives a revoked token all its rights
 
-State: open
+State: partly fixed
 
 ## Found by
 
@@ -17,8 +17,14 @@ reachable, that token lifted a block. The rule remained after `agent recover --a
 
 ## Fix
 
-None yet. The mark could remain until the node has a key and has read its list.
+The restore mark remains until a majority has returned the list of the node's key, so named tokens get `unavailable` until then.
+A restored node also withholds all messages between a change of its key and that read.
 
 ## Tests
 
-Expected to fail: `test_revoked_token_lifts_no_block_at_an_emptied_node` in `tests/regressions/test_access_key_changes.py`.
+`test_revoked_token_lifts_no_block_at_an_emptied_node` in `tests/regressions/test_access_key_changes.py`.
+
+## Remaining
+
+If `secrets/` precedes a `token --reset`, the replaced default token has all its rights at an emptied node until a command
+supplies the secret, as in 3.6.

@@ -213,7 +213,7 @@ def test_former_lists_leave_space_for_a_later_block(cluster, rotation_count):
     assert_sender_is_blocked(node.start(), peer, alice)
 
 
-@pytest.mark.parametrize("is_offline", [False, mark_known_bug("29.12", True)])
+@pytest.mark.parametrize("is_offline", [False, True])
 def test_revoked_token_lifts_no_block_at_an_emptied_node(cluster, is_offline):
     node, peer, alice, bob = start_pair(cluster)
     if is_offline:

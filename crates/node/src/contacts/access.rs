@@ -22,6 +22,8 @@ pub(crate) struct AccessRules {
     rules: BTreeMap<Selector, Access>,
     /// For each provisional block in `rules`, the stored rule with its selector.
     shadowed_rules: BTreeMap<Selector, Option<Access>>,
+    /// Withholds all messages while the node reads the list of a new key, which may have lost blocks.
+    pub(super) is_awaiting_list: bool,
     /// The digest of the running command's token, while a hub may still report it as revoked.
     pub unverified_token: Option<Digest>,
     /// A hub that may have later revocations, and whose invitation a restore has erased.
@@ -34,6 +36,7 @@ impl AccessRules {
         Self {
             rules: rows.map(|(_, rule)| rule).collect(),
             shadowed_rules: BTreeMap::new(),
+            is_awaiting_list: false,
             unverified_token: None,
             awaited_hub: None,
         }
@@ -75,9 +78,10 @@ impl AccessRules {
     /// Whether a hub's list may block `sender`, whose messages must then neither be offered nor fail.
     pub(crate) fn is_withheld(&self, recipient: &Name, sender: AgentId) -> bool {
         let get_rule = |selector: &Selector| self.rules.get(selector).copied();
-        !self.shadowed_rules.is_empty()
-            && list_matching_selectors(recipient, sender).iter().find_map(get_rule)
-                == Some(Access::Block)
+        self.is_awaiting_list
+            || (self.has_provisional_blocks()
+                && list_matching_selectors(recipient, sender).iter().find_map(get_rule)
+                    == Some(Access::Block))
     }
 
     /// Sets the rule for `selector`, or removes it if `access` is `None`.

@@ -405,6 +405,7 @@ impl AccessReplication {
         self.read_foreign_lists(context, links, identity);
         self.read_groups(context, links);
         self.apply_pending_rules(context, identity);
+        context.access_rules.is_awaiting_list &= !self.group_reads.is_complete();
         self.finish_exchange(context, identity);
         self.advance_phase(context, links, identity);
         links.needs_all_members =
@@ -575,6 +576,8 @@ impl AccessReplication {
             self.checked_agent_count += unchecked.take_while(is_checked).count();
             if self.checked_agent_count == identity.keys.iter().len()
                 && has_foreign_lists
+                // A node without a key has read no list.
+                && self.group_reads.is_complete()
 // Without the mark, the next process would not ask the listed hubs for agents.
 && ((is_overdue && foreign_hubs.is_empty()) || !identity.keys.is_discovering)
             {
@@ -622,9 +625,11 @@ impl AccessReplication {
         }
         // No later read returns these rules, and nothing has shown that a thief wrote them.
         let rules = self.take_pending_rules();
-        if !self.is_list_revoked(&context.io.store) {
+        let is_revoked = self.is_list_revoked(&context.io.store);
+        if !is_revoked {
             self.merge_hub_entries(context, identity, rules);
         }
+        context.access_rules.is_awaiting_list |= is_revoked || is_restored(&context.io.store);
         context.io.store.put(&KEY, &(), &current_key);
         let previous_key = self.key.replace(current_key);
         // Without agents, the previous key may derive from another node's secret.
