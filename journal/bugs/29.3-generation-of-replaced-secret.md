@@ -1,6 +1,6 @@
 # 29.3 A restored node applies a replaced secret's generation to its successor
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -18,8 +18,8 @@ revokes the real one.
 
 ## Fix
 
-None yet. The journal could name the secret to which a generation belongs.
+`derive_keys` ignores the journal's generation if an announcement proves that it belongs to an earlier secret.
 
 ## Tests
 
-Expected to fail: `test_block_survives_a_restore_to_before_a_replaced_secret` in `tests/regressions/test_access_key_changes.py`.
+`test_block_survives_a_restore_to_before_a_replaced_secret` in `tests/regressions/test_access_key_changes.py`.

@@ -100,7 +100,7 @@ def test_block_survives_a_rotation_before_the_first_link(cluster, command):
     assert_sender_is_blocked(node, peer, alice)
 
 
-@pytest.mark.parametrize("has_earlier_rotation", [False, mark_known_bug("29.3", True)])
+@pytest.mark.parametrize("has_earlier_rotation", [False, True])
 def test_block_survives_a_restore_to_before_a_replaced_secret(cluster, has_earlier_rotation):
     node, peer, alice, bob = start_pair(cluster)
     remove_secret(cluster, node)

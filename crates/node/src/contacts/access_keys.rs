@@ -28,16 +28,21 @@ pub(super) fn derive_keys(keys: &mut Keys, announcements: &[AccessEntry]) -> Opt
         generations.sort();
         generations
     };
-    let generation = &mut keys.secrets.revocations.access_generation;
-    *generation = list_generations(newest).into_iter().fold(*generation, u64::max);
+    let recorded = &mut keys.secrets.revocations.access_generation;
+    // A restored journal can precede the replacement of the secret to which its generation belongs.
+    let is_outdated =
+        secrets.iter().rev().skip(1).any(|secret| list_generations(secret).contains(&*recorded));
+    let announced = list_generations(newest).into_iter().fold(0, u64::max);
+    let generation = if is_outdated { announced } else { announced.max(*recorded) };
+    *recorded = generation;
     let all_keys = secrets.iter().flat_map(|secret| {
         let generations = list_generations(secret).into_iter();
         generations.map(move |generation| AccessKey::derive_generation(secret, generation))
     });
     Some(DerivedKeys {
-        current_key: AccessKey::derive_generation(newest, *generation),
+        current_key: AccessKey::derive_generation(newest, generation),
         former_keys: [AccessKey::derive(newest)].into_iter().chain(all_keys.rev()).collect(),
-        announcement: (*generation > 0).then(|| build_announcement(newest, *generation)),
+        announcement: (generation > 0).then(|| build_announcement(newest, generation)),
     })
 }
 
