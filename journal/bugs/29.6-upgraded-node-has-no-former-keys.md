@@ -1,6 +1,6 @@
 # 29.6 An upgraded node does not write the list of a secret that 0.2 replaced
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -16,9 +16,13 @@ A token was revoked after the upgrade, and worked again in a directory from befo
 
 ## Fix
 
-None yet. It could merge the derived former keys in either case.
+The node adds the former keys that its secrets imply even if the current key stays.
 
 ## Tests
 
-Expected to fail: `test_upgraded_node_writes_the_list_of_a_replaced_secret` in `tests/regressions/test_upgraded_secrets.py`. It
+`test_upgraded_node_writes_the_list_of_a_replaced_secret` in `tests/regressions/test_upgraded_secrets.py`. It
 needs a build of the earlier release.
+
+## Cost
+
+With the secret off the host, that happens only when a command supplies it.

@@ -59,7 +59,7 @@ def test_copy_that_was_revoked_before_the_upgrade_lifts_no_block(cluster, releas
     assert_sender_is_blocked(node, peer, alice)
 
 
-@pytest.mark.parametrize("release", [None, mark_known_bug("29.6", "0.2")])
+@pytest.mark.parametrize("release", [None, "0.2"])
 def test_upgraded_node_writes_the_list_of_a_replaced_secret(cluster, release):
     select_release(cluster, release)
     node, peer, *_ = start_pair(cluster)

@@ -616,39 +616,60 @@ impl AccessReplication {
                 announcement: None,
             });
         }
-        let Some(DerivedKeys { current_key, mut former_keys, announcement }) = derived else {
+        let Some(DerivedKeys { current_key, former_keys, announcement }) = derived else {
             return;
         };
-        let list = current_key.derive_list_id();
+        self.set_key(context, identity, current_key, former_keys);
+        let entries = self.merge_entries(context, identity, Vec::from_iter(announcement));
+        self.next_exchange.entries.extend(entries);
+    }
+
+    /// Makes `key` the current key, and revokes the lists of the previous one and of `former_keys`.
+    fn set_key(
+        &mut self,
+        context: &mut Context,
+        identity: &Identity,
+        key: AccessKey,
+        mut former_keys: Vec<AccessKey>,
+    ) {
+        let list = key.derive_list_id();
         if self.key.as_ref().map(AccessKey::derive_list_id) == Some(list) {
-            return;
-        }
-        // No later read returns these rules, and nothing has shown that a thief wrote them.
-        let rules = self.take_pending_rules();
-        let is_revoked = self.is_list_revoked(&context.io.store);
-        if !is_revoked {
-            self.merge_hub_entries(context, identity, rules);
-        }
-        context.access_rules.is_awaiting_list |= is_revoked || is_restored(&context.io.store);
-        context.io.store.put(&KEY, &(), &current_key);
-        let previous_key = self.key.replace(current_key);
-        // Without agents, the previous key may derive from another node's secret.
-        if identity.keys.iter().len() > 0 {
-            former_keys.splice(..0, previous_key);
-            former_keys.append(&mut self.former_keys);
+            // Release 0.2 stored no former keys.
+            former_keys.splice(..0, std::mem::take(&mut self.former_keys));
+        } else {
+            // No later read returns these rules, and nothing has shown that a thief wrote them.
+            let rules = self.take_pending_rules();
+            let is_revoked = self.is_list_revoked(&context.io.store);
+            if !is_revoked {
+                self.merge_hub_entries(context, identity, rules);
+            }
+            context.access_rules.is_awaiting_list |= is_revoked || is_restored(&context.io.store);
+            context.io.store.put(&KEY, &(), &key);
+            let previous_key = self.key.replace(key);
+            // Without agents, the previous key may derive from another node's secret.
+            if identity.keys.iter().len() > 0 {
+                former_keys.splice(..0, previous_key);
+                former_keys.append(&mut self.former_keys);
+            }
+            self.hub_copies.clear();
+            self.group_reads = GroupReads::default();
+            self.foreign_lists.cancel_reads(context);
         }
         let mut lists: HashSet<Digest> = [list].into_iter().collect();
         former_keys.retain(|key| lists.insert(key.derive_list_id()));
         former_keys.truncate(MAX_FORMER_KEY_COUNT);
-        context.io.store.put(&FORMER_KEYS, &(), &former_keys);
+        let stored_keys = context.io.store.get(&FORMER_KEYS, &()).unwrap_or_default();
+        if !stored_keys
+            .iter()
+            .map(AccessKey::derive_list_id)
+            .eq(former_keys.iter().map(AccessKey::derive_list_id))
+        {
+            context.io.store.put(&FORMER_KEYS, &(), &former_keys);
+        }
         self.former_keys = former_keys;
-        self.hub_copies.clear();
-        self.group_reads = GroupReads::default();
-        self.foreign_lists.cancel_reads(context);
         let revocations = (lists.into_iter().skip(1))
             .map(|list| AccessEntry { revision: 0, change: AccessChange::RevokedList(list) });
-        let entries =
-            self.merge_entries(context, identity, revocations.chain(announcement).collect());
+        let entries = self.merge_entries(context, identity, revocations.collect());
         self.next_exchange.entries.extend(entries);
     }
 
@@ -658,10 +679,11 @@ impl AccessReplication {
                 && links.list_member_links().any(|(open_link, _)| open_link == *link)
         });
         for (link, _) in links.list_member_links() {
-            if self.hub_copies.keys().any(|key| key.0 == link) {
-                continue;
-            }
-            for (index, key) in self.key.iter().chain(&self.former_keys).cloned().enumerate() {
+            let read_count = self.hub_copies.keys().filter(|key| key.0 == link).count();
+            // While the current key stays, `former_keys` only grows at its end.
+            for (index, key) in
+                self.key.iter().chain(&self.former_keys).cloned().enumerate().skip(read_count)
+            {
                 let list = key.derive_list_id();
                 let copy = HubCopy {
                     key,
