@@ -1,6 +1,6 @@
 # 29.9 The holder of a replaced secret lifts a restored node's blocks
 
-State: open
+State: partly fixed
 
 ## Found by
 
@@ -19,8 +19,14 @@ no `RevokedList` entry, and stores its rules.
 
 ## Fix
 
-None yet. The revocation could say that the secret was replaced, so that a node trusts none of that secret's generations.
+The replacement adds a `RevokedSecret` entry with a proof that only the replaced secret derives. A node whose newest secret has
+such an entry returns to that secret's first list, and revokes all its announced generations.
 
 ## Tests
 
-Expected to fail: `test_holder_of_a_replaced_secret_lifts_no_block` in `tests/regressions/test_access_key_changes.py`.
+`test_holder_of_a_replaced_secret_lifts_no_block` in `tests/regressions/test_access_key_changes.py`.
+
+## Remaining
+
+A block can still be lifted in this way if 0.2 replaced the secret, or if the hubs that missed the replacement return the copy's
+lists before another hub returns that entry.

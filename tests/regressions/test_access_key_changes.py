@@ -162,7 +162,7 @@ def test_node_starts_after_a_killed_reset(cluster, rename_number):
     assert_promise(is_started, node.read_log())
 
 
-@pytest.mark.parametrize("has_copy_rotated", [False, mark_known_bug("29.9", True)])
+@pytest.mark.parametrize("has_copy_rotated", [False, True])
 def test_holder_of_a_replaced_secret_lifts_no_block(cluster, has_copy_rotated):
     node, peer, alice, bob = start_pair(cluster, has_proxies=True)
     set_rule(node, "block", bob)

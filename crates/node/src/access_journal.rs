@@ -44,6 +44,8 @@ pub enum AccessChange {
     },
     /// The revision is the operator's bound on the lost rotations of this secret's forgotten agents.
     RotationBound(OwnerTag),
+    /// Proves that a holder of a rotation secret has replaced it, which revokes all its generations.
+    RevokedSecret(Digest),
 }
 
 pub trait AccessJournal: std::fmt::Debug + Send + Sync {

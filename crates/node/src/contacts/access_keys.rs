@@ -3,7 +3,9 @@
 use zoweave_protocol::RotationSecret;
 use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::wire::access::AccessKey;
+use zoweave_runtime::Store;
 
+use super::replication::has_entry;
 use crate::access_journal::{AccessChange, AccessEntry};
 use crate::identity::keys::Keys;
 
@@ -12,12 +14,16 @@ pub(super) struct DerivedKeys {
     pub current_key: AccessKey,
     /// The newest secret's first key, where a rebuilt node starts, and then the others from newest to oldest.
     pub former_keys: Vec<AccessKey>,
-    /// Announces the generation of `current_key`, unless that is 0.
-    pub announcement: Option<AccessEntry>,
+    /// They revoke the replaced secrets, and announce the generation of `current_key` unless that is 0.
+    pub entries: Vec<AccessEntry>,
 }
 
 /// Returns `None` unless the node's current secret is available. `announcements` may be forged.
-pub(super) fn derive_keys(keys: &mut Keys, announcements: &[AccessEntry]) -> Option<DerivedKeys> {
+pub(super) fn derive_keys(
+    store: &Store,
+    keys: &mut Keys,
+    announcements: &[AccessEntry],
+) -> Option<DerivedKeys> {
     let secrets = keys.list_own_secrets();
     let newest = secrets.last()?;
     let list_generations = |secret: &RotationSecret| {
@@ -28,6 +34,23 @@ pub(super) fn derive_keys(keys: &mut Keys, announcements: &[AccessEntry]) -> Opt
         generations.sort();
         generations
     };
+    // A thief with a replaced secret can announce generations that have no `RevokedList` entry.
+    if has_entry(store, &build_secret_revocation(newest).change) {
+        let revoke_list = |generation| {
+            let list = AccessKey::derive_generation(newest, generation).derive_list_id();
+            AccessEntry { revision: 0, change: AccessChange::RevokedList(list) }
+        };
+        return Some(DerivedKeys {
+            current_key: AccessKey::derive(newest),
+            former_keys: Vec::new(),
+            entries: list_generations(newest).into_iter().map(revoke_list).collect(),
+        });
+    }
+    let is_revoked = |secret: &&RotationSecret| {
+        keys.secrets.revocations.is_secret_revoked(secret.derive_owner_tag())
+    };
+    let mut entries =
+        Vec::from_iter(secrets.iter().filter(is_revoked).map(build_secret_revocation));
     let recorded = &mut keys.secrets.revocations.access_generation;
     // A restored journal can precede the replacement of the secret to which its generation belongs.
     let is_outdated =
@@ -35,6 +58,7 @@ pub(super) fn derive_keys(keys: &mut Keys, announcements: &[AccessEntry]) -> Opt
     let announced = list_generations(newest).into_iter().fold(0, u64::max);
     let generation = if is_outdated { announced } else { announced.max(*recorded) };
     *recorded = generation;
+    entries.extend((generation > 0).then(|| build_announcement(newest, generation)));
     let all_keys = secrets.iter().flat_map(|secret| {
         let generations = list_generations(secret).into_iter();
         generations.map(move |generation| AccessKey::derive_generation(secret, generation))
@@ -42,11 +66,17 @@ pub(super) fn derive_keys(keys: &mut Keys, announcements: &[AccessEntry]) -> Opt
     Some(DerivedKeys {
         current_key: AccessKey::derive_generation(newest, generation),
         former_keys: [AccessKey::derive(newest)].into_iter().chain(all_keys.rev()).collect(),
-        announcement: (generation > 0).then(|| build_announcement(newest, generation)),
+        entries,
     })
 }
 
 fn build_announcement(secret: &RotationSecret, generation: u64) -> AccessEntry {
     let proof = AccessKey::derive_generation(secret, generation).derive_slot("key generation");
     AccessEntry { revision: generation, change: AccessChange::KeyGeneration { generation, proof } }
+}
+
+/// No node stores the key from which the proof derives, so a leaked store cannot forge it.
+fn build_secret_revocation(secret: &RotationSecret) -> AccessEntry {
+    let proof = AccessKey::derive_generation(secret, u64::MAX).derive_slot("revoked secret");
+    AccessEntry { revision: 0, change: AccessChange::RevokedSecret(proof) }
 }

@@ -228,7 +228,12 @@ impl AccessReplication {
             self.merge_current_list(context, identity, entries);
         } else if is_restored(&context.io.store) {
             // The node may have left this list before it read it.
-            entries.retain(|entry| matches!(entry.change, AccessChange::RevokedToken(_)));
+            entries.retain(|entry| {
+                matches!(
+                    entry.change,
+                    AccessChange::RevokedToken(_) | AccessChange::RevokedSecret(_)
+                )
+            });
             self.merge_hub_entries(context, identity, entries);
         }
     }
@@ -304,7 +309,7 @@ impl AccessReplication {
     fn is_list_revoked(&self, store: &Store) -> bool {
         let revocation =
             self.key.as_ref().map(|key| AccessChange::RevokedList(key.derive_list_id()));
-        revocation.is_some_and(|change| store.contains(&ENTRIES, &format_subject(&change)))
+        revocation.is_some_and(|change| has_entry(store, &change))
     }
 
     pub fn handle_link_closed(&mut self, context: &Context, link: LinkId) {
@@ -608,19 +613,19 @@ impl AccessReplication {
     }
 
     fn update_key(&mut self, context: &mut Context, identity: &mut Identity) {
-        let mut derived = derive_keys(&mut identity.keys, &self.announcements);
+        let mut derived = derive_keys(&context.io.store, &mut identity.keys, &self.announcements);
         if derived.is_none() && self.key.is_none() {
             derived = read_stored_keys(&context.io.store).first().map(|agent| DerivedKeys {
                 current_key: AccessKey::derive_from_agent_keys(&agent.keys),
                 former_keys: Vec::new(),
-                announcement: None,
+                entries: Vec::new(),
             });
         }
-        let Some(DerivedKeys { current_key, former_keys, announcement }) = derived else {
+        let Some(DerivedKeys { current_key, former_keys, entries }) = derived else {
             return;
         };
         self.set_key(context, identity, current_key, former_keys);
-        let entries = self.merge_entries(context, identity, Vec::from_iter(announcement));
+        let entries = self.merge_entries(context, identity, entries);
         self.next_exchange.entries.extend(entries);
     }
 
@@ -731,11 +736,17 @@ impl AccessReplication {
             self.announcements.push(entry.clone());
             self.is_dirty = true;
         }
+        self.is_dirty |=
+            entries.iter().any(|entry| matches!(entry.change, AccessChange::RevokedSecret(_)));
         for ((link, _), copy) in &self.hub_copies {
             send_entries(context, copy, *link, &entries);
         }
         entries
     }
+}
+
+pub(super) fn has_entry(store: &Store, change: &AccessChange) -> bool {
+    store.contains(&ENTRIES, &format_subject(change))
 }
 
 /// The store knows a revocation before the token's file is deleted, and after a restore of `secrets/` alone.
@@ -841,6 +852,7 @@ fn format_subject(change: &AccessChange) -> String {
         AccessChange::RevokedToken(digest) => digest.to_string(),
         AccessChange::JoinedHub(hub) => format!("hub {hub}"),
         AccessChange::RevokedList(list) => format!("list {list}"),
+        AccessChange::RevokedSecret(proof) => format!("secret {proof}"),
         AccessChange::RotationBound(owner_tag) => format!("bound {owner_tag}"),
         AccessChange::KeyGeneration { generation, proof } => {
             format!("generation {generation} {proof}")

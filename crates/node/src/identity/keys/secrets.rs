@@ -121,8 +121,12 @@ impl Secrets {
     /// A revocation applies to this process at once, even if the write fails.
     pub fn record_entries(&mut self, owner: WriteOwner, entries: Vec<JournalEntry>) {
         entries.iter().for_each(|entry| self.revocations.index_entry(entry));
-        self.may_change_access_key |=
-            entries.iter().any(|entry| matches!(entry, JournalEntry::RevokedAccessKeys { .. }));
+        self.may_change_access_key |= entries.iter().any(|entry| {
+            matches!(
+                entry,
+                JournalEntry::RevokedAccessKeys { .. } | JournalEntry::RevokedSecrets { .. }
+            )
+        });
         self.writer.join_batch(owner).entries.extend(entries);
     }
 
