@@ -1,6 +1,6 @@
 # 29.2 An emergency rotation on a restored node loses the blocks since the backup
 
-State: open
+State: partly fixed
 
 ## Found by
 
@@ -19,10 +19,16 @@ tokens, and the blocks in memory are discarded. `must_defer_key_change` covers n
 
 ## Fix
 
-None yet. The node could derive both keys while it has the secret, and change to the new one after it has read the current list.
+A restored node stores the keys of its rotation as pending. It finishes reading its own list, then reads the latest announced one,
+and only then changes to the new key. It withholds all messages meanwhile.
 
 ## Tests
 
-Expected to fail: `test_block_survives_a_restore_between_two_emergency_rotations` and
+`test_block_survives_a_restore_between_two_emergency_rotations` and
 `test_block_survives_a_rotation_before_the_first_link` in `tests/regressions/test_access_key_changes.py`.
-The second test depends on a race, and failed in five of seven runs.
+The second test depends on a race, and failed in five of seven runs without the fix.
+
+## Remaining
+
+The blocks since the backup are still lost if the directory precedes an earlier emergency rotation, and a rotation with
+`--secret-file` times out before any hub has answered.

@@ -70,7 +70,7 @@ def test_block_of_a_revoked_copy_fails_no_mail(cluster, has_copy_blocked):
 
 @pytest.mark.parametrize(
     "command",
-    [RECOVER, mark_known_bug("29.2", KEEP_SECRET), mark_known_bug("29.2", REPLACE_SECRET)],
+    [RECOVER, KEEP_SECRET, REPLACE_SECRET],
 )
 def test_block_survives_a_restore_between_two_emergency_rotations(cluster, command):
     node, peer, alice, bob = start_pair(cluster)
@@ -86,7 +86,7 @@ def test_block_survives_a_restore_between_two_emergency_rotations(cluster, comma
     assert_sender_is_blocked(node, peer, alice)
 
 
-@pytest.mark.parametrize("command", [KEEP_SECRET, mark_known_bug("29.2", REPLACE_SECRET)])
+@pytest.mark.parametrize("command", [KEEP_SECRET, REPLACE_SECRET])
 def test_block_survives_a_rotation_before_the_first_link(cluster, command):
     node, peer, alice, bob = start_pair(cluster, has_proxies=True)
     snapshot = snapshot_directory(node)

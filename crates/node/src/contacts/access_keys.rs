@@ -1,5 +1,6 @@
 //! Selects the keys of the node's access lists. docs/protocol/access-lists.md specifies them.
 
+use serde::{Deserialize, Serialize};
 use zoweave_protocol::RotationSecret;
 use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::wire::access::AccessKey;
@@ -10,8 +11,11 @@ use crate::access_journal::{AccessChange, AccessEntry};
 use crate::identity::keys::Keys;
 
 /// What the available rotation secrets imply.
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct DerivedKeys {
     pub current_key: AccessKey,
+    /// The key that a command of this node replaces by `current_key`, until `entries` are stored.
+    pub replaced_key: Option<AccessKey>,
     /// The newest secret's first key, where a rebuilt node starts, and then the others from newest to oldest.
     pub former_keys: Vec<AccessKey>,
     /// They revoke the replaced secrets, and announce the generation of `current_key` unless that is 0.
@@ -42,6 +46,7 @@ pub(super) fn derive_keys(
         };
         return Some(DerivedKeys {
             current_key: AccessKey::derive(newest),
+            replaced_key: None,
             former_keys: Vec::new(),
             entries: list_generations(newest).into_iter().map(revoke_list).collect(),
         });
@@ -58,6 +63,17 @@ pub(super) fn derive_keys(
     let announced = list_generations(newest).into_iter().fold(0, u64::max);
     let generation = if is_outdated { announced } else { announced.max(*recorded) };
     *recorded = generation;
+    let replaced_secret = secrets.iter().rev().nth(1).filter(|secret| {
+        let revocation = build_secret_revocation(secret);
+        entries.contains(&revocation) && !has_entry(store, &revocation.change)
+    });
+    let replaced_key =
+        replaced_secret.or((generation > announced).then_some(newest)).map(|secret| {
+            AccessKey::derive_generation(
+                secret,
+                list_generations(secret).into_iter().fold(0, u64::max),
+            )
+        });
     entries.extend((generation > 0).then(|| build_announcement(newest, generation)));
     let all_keys = secrets.iter().flat_map(|secret| {
         let generations = list_generations(secret).into_iter();
@@ -65,6 +81,7 @@ pub(super) fn derive_keys(
     });
     Some(DerivedKeys {
         current_key: AccessKey::derive_generation(newest, generation),
+        replaced_key,
         former_keys: [AccessKey::derive(newest)].into_iter().chain(all_keys.rev()).collect(),
         entries,
     })

@@ -38,6 +38,8 @@ const KEY: Table<(), AccessKey> = Table::new(table_ids::ACCESS_KEY);
 /// A directory from before a change of the key has only an earlier key, so those lists are still
 /// written. They are not trusted, since their keys may have leaked.
 const FORMER_KEYS: Table<(), Vec<AccessKey>> = Table::new(table_ids::FORMER_ACCESS_KEYS);
+/// The result of a rotation, until a restored node has read the list that it revokes.
+const PENDING_KEYS: Table<(), DerivedKeys> = Table::new(table_ids::PENDING_ACCESS_KEYS);
 const MAX_FORMER_KEY_COUNT: usize = 8;
 /// Set until a restored node has merged the lists of its agents' groups.
 const RESTORE_MARK: RestoreMark = RestoreMark::new("access list");
@@ -75,6 +77,8 @@ enum Phase {
 pub(crate) struct AccessReplication {
     key: Option<AccessKey>,
     former_keys: Vec<AccessKey>,
+    /// Whether [`PENDING_KEYS`] has a row.
+    has_pending_keys: bool,
     /// The stored [`AccessChange::KeyGeneration`] entries.
     announcements: Vec<AccessEntry>,
     /// By subject and revision, the hubs' later rules, until it is known whether the list is revoked.
@@ -130,6 +134,7 @@ impl AccessReplication {
         let mut replication = Self {
             key: context.io.store.get(&KEY, &()),
             former_keys: context.io.store.get(&FORMER_KEYS, &()).unwrap_or_default(),
+            has_pending_keys: context.io.store.contains(&PENDING_KEYS, &()),
             foreign_hub_count: identity.keys.foreign_hubs.len(),
             held_commands: HeldCommands::new(context.io.now.monotonic),
             ..Self::default()
@@ -396,7 +401,7 @@ impl AccessReplication {
 
     pub fn flush(&mut self, context: &mut Context, links: &mut Links, identity: &mut Identity) {
         self.is_dirty |= std::mem::take(&mut identity.keys.secrets.may_change_access_key);
-        if self.is_dirty && !self.must_defer_key_change(context, identity) {
+        if self.is_dirty || self.are_pending_keys_due() {
             self.is_dirty = false;
             self.update_key(context, identity);
         }
@@ -410,7 +415,9 @@ impl AccessReplication {
         self.read_foreign_lists(context, links, identity);
         self.read_groups(context, links);
         self.apply_pending_rules(context, identity);
-        context.access_rules.is_awaiting_list &= !self.group_reads.is_complete();
+        let is_awaiting_list = &mut context.access_rules.is_awaiting_list;
+        *is_awaiting_list =
+            self.has_pending_keys || (*is_awaiting_list && !self.group_reads.is_complete());
         self.finish_exchange(context, identity);
         self.advance_phase(context, links, identity);
         links.needs_all_members =
@@ -441,6 +448,7 @@ impl AccessReplication {
         retry_times
             .chain(self.journal_retry_at)
             .chain(deadline)
+            .chain(self.are_pending_keys_due().then(Instant::default))
             .chain(self.held_commands.next_timeout())
             .chain(self.foreign_lists.next_timeout())
             .min()
@@ -583,6 +591,7 @@ impl AccessReplication {
                 && has_foreign_lists
                 // A node without a key has read no list.
                 && self.group_reads.is_complete()
+                && !self.has_pending_keys
 // Without the mark, the next process would not ask the listed hubs for agents.
 && ((is_overdue && foreign_hubs.is_empty()) || !identity.keys.is_discovering)
             {
@@ -601,32 +610,70 @@ impl AccessReplication {
         }
     }
 
-    /// A restored node reads its list before it revokes it, unless the secret would be gone by then.
-    fn must_defer_key_change(&self, context: &Context, identity: &mut Identity) -> bool {
-        let generation = identity.keys.secrets.revocations.access_generation;
-        self.key.is_some()
-            && generation > 0
-            && matches!(self.phase, Phase::AwaitingPrimary | Phase::AwaitingMembers { .. })
-            && self.announcements.iter().all(|entry| entry.revision != generation)
-            && !identity.keys.secrets.has_supplied_secrets()
-            && is_restored(&context.io.store)
+    fn has_read_list(&self) -> bool {
+        self.group_reads.is_complete()
+            && !matches!(self.phase, Phase::AwaitingPrimary | Phase::AwaitingMembers { .. })
+    }
+
+    fn are_pending_keys_due(&self) -> bool {
+        self.has_pending_keys && self.has_read_list()
     }
 
     fn update_key(&mut self, context: &mut Context, identity: &mut Identity) {
-        let mut derived = derive_keys(&context.io.store, &mut identity.keys, &self.announcements);
+        let store = &context.io.store;
+        let mut derived = derive_keys(store, &mut identity.keys, &self.announcements)
+            .or_else(|| store.get(&PENDING_KEYS, &()));
         if derived.is_none() && self.key.is_none() {
-            derived = read_stored_keys(&context.io.store).first().map(|agent| DerivedKeys {
+            derived = read_stored_keys(store).first().map(|agent| DerivedKeys {
                 current_key: AccessKey::derive_from_agent_keys(&agent.keys),
+                replaced_key: None,
                 former_keys: Vec::new(),
                 entries: Vec::new(),
             });
         }
-        let Some(DerivedKeys { current_key, former_keys, entries }) = derived else {
-            return;
-        };
-        self.set_key(context, identity, current_key, former_keys);
-        let entries = self.merge_entries(context, identity, entries);
-        self.next_exchange.entries.extend(entries);
+        let Some(derived) = derived else { return };
+        if self.defer_key_change(context, identity, &derived) {
+            self.has_pending_keys = true;
+            return context.io.store.put(&PENDING_KEYS, &(), &derived);
+        }
+        if std::mem::take(&mut self.has_pending_keys) {
+            context.io.store.delete(&PENDING_KEYS, &());
+        }
+        let mut entries = derived.entries;
+        // A list's revocation comes first, since `set_key` stores the pending rules of any other list.
+        let is_revocation =
+            |entry: &mut AccessEntry| matches!(entry.change, AccessChange::RevokedList(_));
+        let revocations = entries.extract_if(.., is_revocation).collect();
+        let mut new_entries = self.merge_entries(context, identity, revocations);
+        self.set_key(context, identity, derived.current_key, derived.former_keys);
+        new_entries.extend(self.merge_entries(context, identity, entries));
+        self.next_exchange.entries.extend(new_entries);
+    }
+
+    /// Returns whether the node must first read a list that the change revokes, and selects that list.
+    fn defer_key_change(
+        &mut self,
+        context: &mut Context,
+        identity: &Identity,
+        derived: &DerivedKeys,
+    ) -> bool {
+        let list = self.key.as_ref().map(AccessKey::derive_list_id);
+        let Some(replaced_key) = &derived.replaced_key else { return false };
+        if list == Some(derived.current_key.derive_list_id()) {
+            return false;
+        }
+        let store = &context.io.store;
+        if list.is_some() && !self.has_read_list() && (self.has_pending_keys || is_restored(store))
+        {
+            return true;
+        }
+        let replaced_list = replaced_key.derive_list_id();
+        let is_unread = list != Some(replaced_list)
+            && !has_entry(store, &AccessChange::RevokedList(replaced_list));
+        if is_unread {
+            self.set_key(context, identity, replaced_key.clone(), Vec::new());
+        }
+        is_unread
     }
 
     /// Makes `key` the current key, and revokes the lists of the previous one and of `former_keys`.

@@ -220,10 +220,6 @@ impl Secrets {
         }
     }
 
-    pub fn has_supplied_secrets(&self) -> bool {
-        !self.supplied.is_empty()
-    }
-
     /// Returns the tags of [`Self::select_secrets`], and records their order.
     pub fn index_secrets(&mut self, request: Option<RequestId>) -> Vec<OwnerTag> {
         let secrets = self.select_secrets(request).unwrap_or_default();
