@@ -18,9 +18,14 @@ other list.
 
 ## Fix
 
-None yet. It could also read the lists of the keys with which it regains its agents.
+None was attempted. A rebuilt node could also read the lists of the keys with which it regains its agents.
 
 ## Tests
 
 Expected to fail: `test_rebuilt_node_regains_the_blocks_from_after_the_upgrade` in `tests/regressions/test_upgraded_secrets.py`.
 It needs a build of the earlier release.
+
+## Remaining
+
+If a node of 0.1 was upgraded with its secret off the host, and no command has supplied the secret since, a node that is rebuilt
+from the secret alone lacks its access rules.

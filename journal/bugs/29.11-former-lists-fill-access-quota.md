@@ -18,8 +18,14 @@ Only the hub's log reports the refusal.
 
 ## Fix
 
-None yet. A hub could evict an invitation's least recently read list, or a node could delete the rules of its former lists.
+None was attempted. A hub could evict an invitation's least recently read list, or a node could delete the rules of its former
+lists. Either changes what a restored node can still learn from a former list.
 
 ## Tests
 
 Expected to fail: `test_former_lists_leave_space_for_a_later_block` in `tests/regressions/test_access_key_changes.py`.
+
+## Remaining
+
+Once a node's rules and revoked tokens, multiplied by its emergency rotations plus one, exceed 262,144, its hubs store no new
+block or revocation, and a restore of its whole directory undoes those.

@@ -17,10 +17,15 @@ That had no effect until the upgrade, which lifted the block.
 
 ## Fix
 
-None yet. A node that migrates from store format 2 could start a new generation, and store no rule from the earlier list unless
-it was restored.
+None was attempted. A node that migrates from store format 2 could start a new generation, and store no rule from the earlier list
+unless it was restored. That needs the secret, which may be off the host.
 
 ## Tests
 
 Expected to fail: `test_copy_that_was_revoked_before_the_upgrade_lifts_no_block` in
 `tests/regressions/test_upgraded_secrets.py`. It needs a build of the earlier release.
+
+## Remaining
+
+If a leaked backup with another invitation changed access rules under 0.2, those rules apply at the owner's node from its upgrade
+on, even though 0.2 had revoked that backup's keys.
