@@ -1,6 +1,6 @@
 # 29.4 A second restore erases the bound on lost rotations, and revives a revoked key
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -17,8 +17,8 @@ forgotten agent's name then got a notice for its revoked first key.
 
 ## Fix
 
-None yet. The revocation journal and the access list could record the bound.
+The same bug as 27.2, whose fix records the bound in the access journal and the access list.
 
 ## Tests
 
-Expected to fail: `test_forgotten_agent_gets_no_notice_for_a_revoked_key` in `tests/regressions/test_access_key_changes.py`.
+`test_forgotten_agent_gets_no_notice_for_a_revoked_key` in `tests/regressions/test_access_key_changes.py`.

@@ -117,7 +117,7 @@ def test_block_survives_a_restore_to_before_a_replaced_secret(cluster, has_earli
     assert_sender_is_blocked(node, peer, alice)
 
 
-@pytest.mark.parametrize("has_second_restore", [False, mark_known_bug("29.4", True)])
+@pytest.mark.parametrize("has_second_restore", [False, True])
 def test_forgotten_agent_gets_no_notice_for_a_revoked_key(cluster, has_second_restore):
     hubs = cluster.start_hubs(2)
     node = cluster.start_node("node", hubs[0])
