@@ -25,6 +25,9 @@ lists. Either changes what a restored node can still learn from a former list.
 
 Expected to fail: `test_former_lists_leave_space_for_a_later_block` in `tests/regressions/test_access_key_changes.py`.
 
+With a debug build on a busy machine, the restored node takes over 30 s to exchange its three lists and attach, and the test
+then fails before its check.
+
 ## Remaining
 
 Once a node's rules and revoked tokens, multiplied by its emergency rotations plus one, exceed 262,144, its hubs store no new

@@ -24,6 +24,8 @@ A restored node also withholds all messages between a change of its key and that
 
 `test_revoked_token_lifts_no_block_at_an_emptied_node` in `tests/regressions/test_access_key_changes.py`.
 
+Expected to fail: `test_replaced_default_token_changes_no_rule_at_an_emptied_node`.
+
 ## Remaining
 
 If `secrets/` precedes a `token --reset`, the replaced default token has all its rights at an emptied node until a command

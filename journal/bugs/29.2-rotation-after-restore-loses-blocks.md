@@ -28,6 +28,8 @@ and only then changes to the new key. It withholds all messages meanwhile.
 `test_block_survives_a_rotation_before_the_first_link` in `tests/regressions/test_access_key_changes.py`.
 The second test depends on a race, and failed in five of seven runs without the fix.
 
+Expected to fail: `test_block_survives_a_second_rotation_whose_secret_is_gone_before_the_first_link`.
+
 ## Remaining
 
 The blocks since the backup are still lost if the directory precedes an earlier emergency rotation, and a rotation with

@@ -26,6 +26,9 @@ such an entry returns to that secret's first list, and revokes all its announced
 
 `test_holder_of_a_replaced_secret_lifts_no_block` in `tests/regressions/test_access_key_changes.py`.
 
+Expected to fail: `test_holder_of_a_secret_that_was_replaced_before_the_upgrade_lifts_no_block` in
+`tests/regressions/test_upgraded_secrets.py`, which needs a build of 0.2.
+
 ## Remaining
 
 A block can still be lifted in this way if 0.2 replaced the secret, or if the hubs that missed the replacement return the copy's

@@ -233,3 +233,40 @@ def test_revoked_token_lifts_no_block_at_an_emptied_node(cluster, is_offline):
     node.run_command(*RECOVER, *SECRET_OPTIONS * is_offline)
 
     assert_sender_is_blocked(node, peer, alice)
+
+
+@pytest.mark.known_bug("29.2")
+def test_block_survives_a_second_rotation_whose_secret_is_gone_before_the_first_link(cluster):
+    node, peer, alice, bob = start_pair(cluster, has_proxies=True)
+    remove_secret(cluster, node)
+    snapshot = snapshot_directory(node)
+    node.run_command(*KEEP_SECRET, *SECRET_OPTIONS)
+    set_rule(node, "block", bob)
+
+    restore_directory(node, snapshot)
+    cluster.set_partition([node])
+    node.start().run_command(*KEEP_SECRET, *SECRET_OPTIONS, "--timeout", "2s", check=False)
+    cluster.unblock_paths()
+    node.wait_for_state("alice", "needs_secret")
+    time.sleep(4)  # The node reads its list and changes the key.
+    node.run_command(*RECOVER, *SECRET_OPTIONS)
+
+    assert_sender_is_blocked(node, peer, alice)
+
+
+@pytest.mark.known_bug("29.12")
+def test_replaced_default_token_changes_no_rule_at_an_emptied_node(cluster):
+    node, _, _, bob = start_pair(cluster)
+    remove_secret(cluster, node)
+    token = run_token_command(node)
+    snapshot = snapshot_directory(node)
+    run_token_command(node, "--reset")
+    node.call_api("/v1/access-rules")
+    time.sleep(1)  # A hub does not confirm a write.
+
+    restore_directory(node, snapshot)
+    node.restore_backup(None)
+    rule = {"agent": None, "sender": bob, "access": "allow"}
+    status, _ = node.start().send_request("/v1/access-rules", rule, token=token)
+
+    assert_promise(status in (401, 503), f"status={status}")

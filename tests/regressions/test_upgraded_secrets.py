@@ -118,3 +118,30 @@ def test_rebuilt_node_regains_the_blocks_from_after_the_upgrade(cluster, release
     rebuilt_node.write_configuration()
 
     assert_sender_is_blocked(rebuilt_node.start(), peer, alice)
+
+
+@pytest.mark.parametrize("release", [None, mark_known_bug("29.9", "0.2")])
+def test_holder_of_a_secret_that_was_replaced_before_the_upgrade_lifts_no_block(cluster, release):
+    select_release(cluster, release)
+    node, peer, alice, bob = start_pair(cluster, has_proxies=True)
+    set_rule(node, "block", bob)
+    snapshot = snapshot_directory(node)
+    copy = copy_node(node, snapshot / "data", has_secret=True)
+    node.run_command(*REPLACE_SECRET)
+    secret_file = node.directory / "secrets/rotation.secret"
+    current_secrets = secret_file.read_text()
+    upgrade_processes(cluster, [node, peer])
+    cluster.set_partition([copy])
+    copy.start().run_command(*KEEP_SECRET, "--timeout", "2s", check=False)
+    cluster.unblock_paths()
+    copy.wait_for_state("alice", "conflict")
+    time.sleep(4)  # The copy reads its list before it changes the key.
+    set_rule(copy, "allow", bob)
+    copy.stop()
+
+    restore_directory(node, snapshot)
+    node.start().wait_for_state("alice", "conflict")
+    secret_file.write_text(current_secrets)
+    node.run_command(*RECOVER)
+
+    assert_sender_is_blocked(node, peer, alice)
