@@ -45,7 +45,7 @@ def assert_sender_is_blocked(node, peer, address):
     assert peer.get_outcome(message, 20_000)["failure"]["reason"] == "blocked"
 
 
-@pytest.mark.parametrize("has_copy_blocked", [False, mark_known_bug("29.1", True)])
+@pytest.mark.parametrize("has_copy_blocked", [False, True])
 def test_block_of_a_revoked_copy_fails_no_mail(cluster, has_copy_blocked):
     node, peer, alice, bob = start_pair(cluster)
     remove_secret(cluster, node)
@@ -70,7 +70,7 @@ def test_block_of_a_revoked_copy_fails_no_mail(cluster, has_copy_blocked):
 
 @pytest.mark.parametrize(
     "command",
-    [RECOVER, mark_known_bug("29.2", KEEP_SECRET), mark_known_bug("29.2", REPLACE_SECRET)],
+    [RECOVER, KEEP_SECRET, REPLACE_SECRET],
 )
 def test_block_survives_a_restore_between_two_emergency_rotations(cluster, command):
     node, peer, alice, bob = start_pair(cluster)
@@ -86,7 +86,7 @@ def test_block_survives_a_restore_between_two_emergency_rotations(cluster, comma
     assert_sender_is_blocked(node, peer, alice)
 
 
-@pytest.mark.parametrize("command", [KEEP_SECRET, mark_known_bug("29.2", REPLACE_SECRET)])
+@pytest.mark.parametrize("command", [KEEP_SECRET, REPLACE_SECRET])
 def test_block_survives_a_rotation_before_the_first_link(cluster, command):
     node, peer, alice, bob = start_pair(cluster, has_proxies=True)
     snapshot = snapshot_directory(node)
@@ -100,7 +100,7 @@ def test_block_survives_a_rotation_before_the_first_link(cluster, command):
     assert_sender_is_blocked(node, peer, alice)
 
 
-@pytest.mark.parametrize("has_earlier_rotation", [False, mark_known_bug("29.3", True)])
+@pytest.mark.parametrize("has_earlier_rotation", [False, True])
 def test_block_survives_a_restore_to_before_a_replaced_secret(cluster, has_earlier_rotation):
     node, peer, alice, bob = start_pair(cluster)
     remove_secret(cluster, node)
@@ -117,7 +117,7 @@ def test_block_survives_a_restore_to_before_a_replaced_secret(cluster, has_earli
     assert_sender_is_blocked(node, peer, alice)
 
 
-@pytest.mark.parametrize("has_second_restore", [False, mark_known_bug("29.4", True)])
+@pytest.mark.parametrize("has_second_restore", [False, True])
 def test_forgotten_agent_gets_no_notice_for_a_revoked_key(cluster, has_second_restore):
     hubs = cluster.start_hubs(2)
     node = cluster.start_node("node", hubs[0])
@@ -146,7 +146,7 @@ def test_forgotten_agent_gets_no_notice_for_a_revoked_key(cluster, has_second_re
 
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="strace sends the signal")
-@pytest.mark.parametrize("rename_number", [None, mark_known_bug("29.8", 2)])
+@pytest.mark.parametrize("rename_number", [None, 2])
 def test_node_starts_after_a_killed_reset(cluster, rename_number):
     node = cluster.start_node("node", cluster.start_hubs(2)[0])
     node.stop()
@@ -162,7 +162,7 @@ def test_node_starts_after_a_killed_reset(cluster, rename_number):
     assert_promise(is_started, node.read_log())
 
 
-@pytest.mark.parametrize("has_copy_rotated", [False, mark_known_bug("29.9", True)])
+@pytest.mark.parametrize("has_copy_rotated", [False, True])
 def test_holder_of_a_replaced_secret_lifts_no_block(cluster, has_copy_rotated):
     node, peer, alice, bob = start_pair(cluster, has_proxies=True)
     set_rule(node, "block", bob)
@@ -217,7 +217,7 @@ def test_former_lists_leave_space_for_a_later_block(cluster, rotation_count):
     assert_sender_is_blocked(node, peer, alice)
 
 
-@pytest.mark.parametrize("is_offline", [False, mark_known_bug("29.12", True)])
+@pytest.mark.parametrize("is_offline", [False, True])
 def test_revoked_token_lifts_no_block_at_an_emptied_node(cluster, is_offline):
     node, peer, alice, bob = start_pair(cluster)
     if is_offline:
@@ -237,3 +237,40 @@ def test_revoked_token_lifts_no_block_at_an_emptied_node(cluster, is_offline):
     node.run_command(*RECOVER, *SECRET_OPTIONS * is_offline)
 
     assert_sender_is_blocked(node, peer, alice)
+
+
+@pytest.mark.known_bug("29.2")
+def test_block_survives_a_second_rotation_whose_secret_is_gone_before_the_first_link(cluster):
+    node, peer, alice, bob = start_pair(cluster, has_proxies=True)
+    remove_secret(cluster, node)
+    snapshot = snapshot_directory(node)
+    node.run_command(*KEEP_SECRET, *SECRET_OPTIONS)
+    set_rule(node, "block", bob)
+
+    restore_directory(node, snapshot)
+    cluster.set_partition([node])
+    node.start().run_command(*KEEP_SECRET, *SECRET_OPTIONS, "--timeout", "2s", check=False)
+    cluster.unblock_paths()
+    node.wait_for_state("alice", "needs_secret")
+    time.sleep(4)  # The node reads its list and changes the key.
+    node.run_command(*RECOVER, *SECRET_OPTIONS)
+
+    assert_sender_is_blocked(node, peer, alice)
+
+
+@pytest.mark.known_bug("29.12")
+def test_replaced_default_token_changes_no_rule_at_an_emptied_node(cluster):
+    node, _, _, bob = start_pair(cluster)
+    remove_secret(cluster, node)
+    token = run_token_command(node)
+    snapshot = snapshot_directory(node)
+    run_token_command(node, "--reset")
+    node.call_api("/v1/access-rules")
+    time.sleep(1)  # A hub does not confirm a write.
+
+    restore_directory(node, snapshot)
+    node.restore_backup(None)
+    rule = {"agent": None, "sender": bob, "access": "allow"}
+    status, _ = node.start().send_request("/v1/access-rules", rule, token=token)
+
+    assert_promise(status in (401, 503), f"status={status}")

@@ -38,6 +38,8 @@ const KEY: Table<(), AccessKey> = Table::new(table_ids::ACCESS_KEY);
 /// A directory from before a change of the key has only an earlier key, so those lists are still
 /// written. They are not trusted, since their keys may have leaked.
 const FORMER_KEYS: Table<(), Vec<AccessKey>> = Table::new(table_ids::FORMER_ACCESS_KEYS);
+/// The result of a rotation, until a restored node has read the list that it revokes.
+const PENDING_KEYS: Table<(), DerivedKeys> = Table::new(table_ids::PENDING_ACCESS_KEYS);
 const MAX_FORMER_KEY_COUNT: usize = 8;
 /// Set until a restored node has merged the lists of its agents' groups.
 const RESTORE_MARK: RestoreMark = RestoreMark::new("access list");
@@ -75,6 +77,8 @@ enum Phase {
 pub(crate) struct AccessReplication {
     key: Option<AccessKey>,
     former_keys: Vec<AccessKey>,
+    /// Whether [`PENDING_KEYS`] has a row.
+    has_pending_keys: bool,
     /// The stored [`AccessChange::KeyGeneration`] entries.
     announcements: Vec<AccessEntry>,
     /// By subject and revision, the hubs' later rules, until it is known whether the list is revoked.
@@ -130,6 +134,7 @@ impl AccessReplication {
         let mut replication = Self {
             key: context.io.store.get(&KEY, &()),
             former_keys: context.io.store.get(&FORMER_KEYS, &()).unwrap_or_default(),
+            has_pending_keys: context.io.store.contains(&PENDING_KEYS, &()),
             foreign_hub_count: identity.keys.foreign_hubs.len(),
             held_commands: HeldCommands::new(context.io.now.monotonic),
             ..Self::default()
@@ -228,7 +233,12 @@ impl AccessReplication {
             self.merge_current_list(context, identity, entries);
         } else if is_restored(&context.io.store) {
             // The node may have left this list before it read it.
-            entries.retain(|entry| matches!(entry.change, AccessChange::RevokedToken(_)));
+            entries.retain(|entry| {
+                matches!(
+                    entry.change,
+                    AccessChange::RevokedToken(_) | AccessChange::RevokedSecret(_)
+                )
+            });
             self.merge_hub_entries(context, identity, entries);
         }
     }
@@ -266,15 +276,17 @@ impl AccessReplication {
     }
 
     /// A thief may have written a revoked list, and a single hub may have missed the revocation. Until
-    /// that is ruled out, only the list's blocks apply, and only in memory.
+    /// that is ruled out, only the list's blocks apply: they withhold messages, and are not stored.
     fn apply_pending_rules(&mut self, context: &mut Context, identity: &Identity) {
-        if self.pending_rules.is_empty() {
+        if self.pending_rules.is_empty() && !context.access_rules.has_provisional_blocks() {
             return;
         }
         if self.group_reads.is_complete()
             && context.access_rules.awaited_hub.is_none()
             && !self.is_list_revoked(&context.io.store)
         {
+            // A former list's blocks apply until this point, since the current list may repeat them.
+            context.access_rules.discard_provisional_blocks();
             let rules = self.take_pending_rules();
             return self.merge_hub_entries(context, identity, rules);
         }
@@ -302,7 +314,7 @@ impl AccessReplication {
     fn is_list_revoked(&self, store: &Store) -> bool {
         let revocation =
             self.key.as_ref().map(|key| AccessChange::RevokedList(key.derive_list_id()));
-        revocation.is_some_and(|change| store.contains(&ENTRIES, &format_subject(&change)))
+        revocation.is_some_and(|change| has_entry(store, &change))
     }
 
     pub fn handle_link_closed(&mut self, context: &Context, link: LinkId) {
@@ -389,7 +401,7 @@ impl AccessReplication {
 
     pub fn flush(&mut self, context: &mut Context, links: &mut Links, identity: &mut Identity) {
         self.is_dirty |= std::mem::take(&mut identity.keys.secrets.may_change_access_key);
-        if self.is_dirty && !self.must_defer_key_change(context, identity) {
+        if self.is_dirty || self.are_pending_keys_due() {
             self.is_dirty = false;
             self.update_key(context, identity);
         }
@@ -403,6 +415,9 @@ impl AccessReplication {
         self.read_foreign_lists(context, links, identity);
         self.read_groups(context, links);
         self.apply_pending_rules(context, identity);
+        let is_awaiting_list = &mut context.access_rules.is_awaiting_list;
+        *is_awaiting_list =
+            self.has_pending_keys || (*is_awaiting_list && !self.group_reads.is_complete());
         self.finish_exchange(context, identity);
         self.advance_phase(context, links, identity);
         links.needs_all_members =
@@ -433,6 +448,7 @@ impl AccessReplication {
         retry_times
             .chain(self.journal_retry_at)
             .chain(deadline)
+            .chain(self.are_pending_keys_due().then(Instant::default))
             .chain(self.held_commands.next_timeout())
             .chain(self.foreign_lists.next_timeout())
             .min()
@@ -573,6 +589,9 @@ impl AccessReplication {
             self.checked_agent_count += unchecked.take_while(is_checked).count();
             if self.checked_agent_count == identity.keys.iter().len()
                 && has_foreign_lists
+                // A node without a key has read no list.
+                && self.group_reads.is_complete()
+                && !self.has_pending_keys
 // Without the mark, the next process would not ask the listed hubs for agents.
 && ((is_overdue && foreign_hubs.is_empty()) || !identity.keys.is_discovering)
             {
@@ -591,58 +610,118 @@ impl AccessReplication {
         }
     }
 
-    /// A restored node reads its list before it revokes it, unless the secret would be gone by then.
-    fn must_defer_key_change(&self, context: &Context, identity: &mut Identity) -> bool {
-        let generation = identity.keys.secrets.revocations.access_generation;
-        self.key.is_some()
-            && generation > 0
-            && matches!(self.phase, Phase::AwaitingPrimary | Phase::AwaitingMembers { .. })
-            && self.announcements.iter().all(|entry| entry.revision != generation)
-            && !identity.keys.secrets.has_supplied_secrets()
-            && is_restored(&context.io.store)
+    fn has_read_list(&self) -> bool {
+        self.group_reads.is_complete()
+            && !matches!(self.phase, Phase::AwaitingPrimary | Phase::AwaitingMembers { .. })
+    }
+
+    fn are_pending_keys_due(&self) -> bool {
+        self.has_pending_keys && self.has_read_list()
     }
 
     fn update_key(&mut self, context: &mut Context, identity: &mut Identity) {
-        let mut derived = derive_keys(&mut identity.keys, &self.announcements);
+        let store = &context.io.store;
+        let mut derived = derive_keys(store, &mut identity.keys, &self.announcements)
+            .or_else(|| store.get(&PENDING_KEYS, &()));
         if derived.is_none() && self.key.is_none() {
-            derived = read_stored_keys(&context.io.store).first().map(|agent| DerivedKeys {
+            derived = read_stored_keys(store).first().map(|agent| DerivedKeys {
                 current_key: AccessKey::derive_from_agent_keys(&agent.keys),
+                replaced_key: None,
                 former_keys: Vec::new(),
-                announcement: None,
+                entries: Vec::new(),
             });
         }
-        let Some(DerivedKeys { current_key, mut former_keys, announcement }) = derived else {
-            return;
-        };
-        let list = current_key.derive_list_id();
+        let Some(derived) = derived else { return };
+        if self.defer_key_change(context, identity, &derived) {
+            self.has_pending_keys = true;
+            return context.io.store.put(&PENDING_KEYS, &(), &derived);
+        }
+        if std::mem::take(&mut self.has_pending_keys) {
+            context.io.store.delete(&PENDING_KEYS, &());
+        }
+        let mut entries = derived.entries;
+        // A list's revocation comes first, since `set_key` stores the pending rules of any other list.
+        let is_revocation =
+            |entry: &mut AccessEntry| matches!(entry.change, AccessChange::RevokedList(_));
+        let revocations = entries.extract_if(.., is_revocation).collect();
+        let mut new_entries = self.merge_entries(context, identity, revocations);
+        self.set_key(context, identity, derived.current_key, derived.former_keys);
+        new_entries.extend(self.merge_entries(context, identity, entries));
+        self.next_exchange.entries.extend(new_entries);
+    }
+
+    /// Returns whether the node must first read a list that the change revokes, and selects that list.
+    fn defer_key_change(
+        &mut self,
+        context: &mut Context,
+        identity: &Identity,
+        derived: &DerivedKeys,
+    ) -> bool {
+        let list = self.key.as_ref().map(AccessKey::derive_list_id);
+        let Some(replaced_key) = &derived.replaced_key else { return false };
+        if list == Some(derived.current_key.derive_list_id()) {
+            return false;
+        }
+        let store = &context.io.store;
+        if list.is_some() && !self.has_read_list() && (self.has_pending_keys || is_restored(store))
+        {
+            return true;
+        }
+        let replaced_list = replaced_key.derive_list_id();
+        let is_unread = list != Some(replaced_list)
+            && !has_entry(store, &AccessChange::RevokedList(replaced_list));
+        if is_unread {
+            self.set_key(context, identity, replaced_key.clone(), Vec::new());
+        }
+        is_unread
+    }
+
+    /// Makes `key` the current key, and revokes the lists of the previous one and of `former_keys`.
+    fn set_key(
+        &mut self,
+        context: &mut Context,
+        identity: &Identity,
+        key: AccessKey,
+        mut former_keys: Vec<AccessKey>,
+    ) {
+        let list = key.derive_list_id();
         if self.key.as_ref().map(AccessKey::derive_list_id) == Some(list) {
-            return;
-        }
-        // No later read returns these rules, and nothing has shown that a thief wrote them.
-        let rules = self.take_pending_rules();
-        if !self.is_list_revoked(&context.io.store) {
-            self.merge_hub_entries(context, identity, rules);
-        }
-        context.io.store.put(&KEY, &(), &current_key);
-        let previous_key = self.key.replace(current_key);
-        // Without agents, the previous key may derive from another node's secret.
-        if identity.keys.iter().len() > 0 {
-            former_keys.splice(..0, previous_key);
-            former_keys.append(&mut self.former_keys);
+            // Release 0.2 stored no former keys.
+            former_keys.splice(..0, std::mem::take(&mut self.former_keys));
+        } else {
+            // No later read returns these rules, and nothing has shown that a thief wrote them.
+            let rules = self.take_pending_rules();
+            let is_revoked = self.is_list_revoked(&context.io.store);
+            if !is_revoked {
+                self.merge_hub_entries(context, identity, rules);
+            }
+            context.access_rules.is_awaiting_list |= is_revoked || is_restored(&context.io.store);
+            context.io.store.put(&KEY, &(), &key);
+            let previous_key = self.key.replace(key);
+            // Without agents, the previous key may derive from another node's secret.
+            if identity.keys.iter().len() > 0 {
+                former_keys.splice(..0, previous_key);
+                former_keys.append(&mut self.former_keys);
+            }
+            self.hub_copies.clear();
+            self.group_reads = GroupReads::default();
+            self.foreign_lists.cancel_reads(context);
         }
         let mut lists: HashSet<Digest> = [list].into_iter().collect();
         former_keys.retain(|key| lists.insert(key.derive_list_id()));
         former_keys.truncate(MAX_FORMER_KEY_COUNT);
-        context.io.store.put(&FORMER_KEYS, &(), &former_keys);
+        let stored_keys = context.io.store.get(&FORMER_KEYS, &()).unwrap_or_default();
+        if !stored_keys
+            .iter()
+            .map(AccessKey::derive_list_id)
+            .eq(former_keys.iter().map(AccessKey::derive_list_id))
+        {
+            context.io.store.put(&FORMER_KEYS, &(), &former_keys);
+        }
         self.former_keys = former_keys;
-        self.hub_copies.clear();
-        self.group_reads = GroupReads::default();
-        self.foreign_lists.cancel_reads(context);
-        context.access_rules.discard_provisional_blocks(&context.io.store);
         let revocations = (lists.into_iter().skip(1))
             .map(|list| AccessEntry { revision: 0, change: AccessChange::RevokedList(list) });
-        let entries =
-            self.merge_entries(context, identity, revocations.chain(announcement).collect());
+        let entries = self.merge_entries(context, identity, revocations.collect());
         self.next_exchange.entries.extend(entries);
     }
 
@@ -652,10 +731,11 @@ impl AccessReplication {
                 && links.list_member_links().any(|(open_link, _)| open_link == *link)
         });
         for (link, _) in links.list_member_links() {
-            if self.hub_copies.keys().any(|key| key.0 == link) {
-                continue;
-            }
-            for (index, key) in self.key.iter().chain(&self.former_keys).cloned().enumerate() {
+            let read_count = self.hub_copies.keys().filter(|key| key.0 == link).count();
+            // While the current key stays, `former_keys` only grows at its end.
+            for (index, key) in
+                self.key.iter().chain(&self.former_keys).cloned().enumerate().skip(read_count)
+            {
                 let list = key.derive_list_id();
                 let copy = HubCopy {
                     key,
@@ -703,11 +783,17 @@ impl AccessReplication {
             self.announcements.push(entry.clone());
             self.is_dirty = true;
         }
+        self.is_dirty |=
+            entries.iter().any(|entry| matches!(entry.change, AccessChange::RevokedSecret(_)));
         for ((link, _), copy) in &self.hub_copies {
             send_entries(context, copy, *link, &entries);
         }
         entries
     }
+}
+
+pub(super) fn has_entry(store: &Store, change: &AccessChange) -> bool {
+    store.contains(&ENTRIES, &format_subject(change))
 }
 
 /// The store knows a revocation before the token's file is deleted, and after a restore of `secrets/` alone.
@@ -813,6 +899,7 @@ fn format_subject(change: &AccessChange) -> String {
         AccessChange::RevokedToken(digest) => digest.to_string(),
         AccessChange::JoinedHub(hub) => format!("hub {hub}"),
         AccessChange::RevokedList(list) => format!("list {list}"),
+        AccessChange::RevokedSecret(proof) => format!("secret {proof}"),
         AccessChange::RotationBound(owner_tag) => format!("bound {owner_tag}"),
         AccessChange::KeyGeneration { generation, proof } => {
             format!("generation {generation} {proof}")

@@ -121,8 +121,12 @@ impl Secrets {
     /// A revocation applies to this process at once, even if the write fails.
     pub fn record_entries(&mut self, owner: WriteOwner, entries: Vec<JournalEntry>) {
         entries.iter().for_each(|entry| self.revocations.index_entry(entry));
-        self.may_change_access_key |=
-            entries.iter().any(|entry| matches!(entry, JournalEntry::RevokedAccessKeys { .. }));
+        self.may_change_access_key |= entries.iter().any(|entry| {
+            matches!(
+                entry,
+                JournalEntry::RevokedAccessKeys { .. } | JournalEntry::RevokedSecrets { .. }
+            )
+        });
         self.writer.join_batch(owner).entries.extend(entries);
     }
 
@@ -216,10 +220,6 @@ impl Secrets {
         }
     }
 
-    pub fn has_supplied_secrets(&self) -> bool {
-        !self.supplied.is_empty()
-    }
-
     /// Returns the tags of [`Self::select_secrets`], and records their order.
     pub fn index_secrets(&mut self, request: Option<RequestId>) -> Vec<OwnerTag> {
         let secrets = self.select_secrets(request).unwrap_or_default();
@@ -311,6 +311,21 @@ impl Keys {
     pub fn list_owner_tags(&self) -> impl Iterator<Item = OwnerTag> {
         let registered = self.iter().map(|controller| controller.registration().owner_tag);
         registered.chain(self.secrets.recorded_tags.iter().copied())
+    }
+
+    /// Records the agents' tags if the secret left the host without a record, as it did before release 0.3.
+    pub(super) fn record_exported_tags(&self) {
+        let agents = self.iter().filter(|controller| !controller.is_permanently_inactive());
+        let tags: HashSet<_> =
+            agents.map(|controller| controller.registration().owner_tag).collect();
+        let storage = &self.secrets.storage;
+        if !tags.is_empty()
+            && storage.load_secrets().is_ok_and(|secrets| secrets.is_empty())
+            && storage.load_exported_tags().is_ok_and(|tags| tags.is_empty())
+            && let Err(error) = storage.store_exported_tags(&Vec::from_iter(tags))
+        {
+            tracing::warn!(%error, "cannot record the owner tags of the absent rotation secret");
+        }
     }
 
     /// Fails if the secrets that `request` supplied are all unknown to a node that knows any.
