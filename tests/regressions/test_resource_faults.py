@@ -36,7 +36,6 @@ def free_volume(volume):
     time.sleep(2)
 
 
-@pytest.mark.known_bug("28.1")
 def test_hub_that_starts_with_a_fast_clock_keeps_acknowledged_mail(cluster):
     sender, recipient, address = start_pair(cluster, 6, clock_offset_file="clock-offset")
     hub = cluster.hubs[1]

@@ -34,4 +34,10 @@ impl Context<'_> {
         let (now, max_clock_skew) = (self.io.now.wall, self.config.settings.max_clock_skew);
         self.estimate_peer_time().filter(|time| *time + max_clock_skew < now).unwrap_or(now)
     }
+
+    /// Returns the time by which stored envelopes expire, or `None` until a peer has reported its clock.
+    pub(crate) fn read_expiry_time(&self) -> Option<Timestamp> {
+        (!self.peer_clocks.0.is_empty())
+            .then(|| self.io.clock.steady_time().min(self.read_bounded_clock()))
+    }
 }

@@ -110,7 +110,9 @@ impl Relay {
             context.io.send_early(link, EarlyFrame::new(RelayFrame::Bounced { key, refusal }));
         }
         let is_final = match refusal {
-            Refusal::InvalidExpiry { .. } => summary.expires_at <= context.io.clock.steady_time(),
+            Refusal::InvalidExpiry { .. } => {
+                context.read_expiry_time().is_some_and(|time| summary.expires_at <= time)
+            }
             _ => refusal == Refusal::TooLarge,
         };
         if is_final {
@@ -138,12 +140,14 @@ impl Relay {
     /// Envelopes are kept for `max_clock_skew` beyond their expiry, in case this clock is ahead.
     pub(super) fn delete_expired(&mut self, context: &mut Context) {
         let now = context.io.now.monotonic;
-        let cutoff = context.io.clock.steady_time() - context.config.settings.max_clock_skew;
         while !self.scheduler.is_empty()
             && self.next_expiry_check <= now
             && context.io.budget.try_charge(EXPIRY, Cost::of_rows(1))
         {
-            let expired = backlog::list_expired(&context.io.store, cutoff, MAX_TURN_ENVELOPE_COUNT);
+            let expired = context.read_expiry_time().map_or_else(Vec::new, |time| {
+                let cutoff = time - context.config.settings.max_clock_skew;
+                backlog::list_expired(&context.io.store, cutoff, MAX_TURN_ENVELOPE_COUNT)
+            });
             context.io.budget.charge(EXPIRY, Cost::of_rows(8 * expired.len()));
             self.counters.expired_count += expired.len() as u64;
             self.unlogged_expiry_count += expired.len();
