@@ -91,8 +91,8 @@ def test_full_requester_gets_a_result_behind_a_plain_message(cluster):
     assert_promise(details["state"] == "completed", details)
 
 
-@pytest.mark.known_bug("28.3")
-def test_recovery_of_a_peer_during_a_full_disk_ends_its_task(cluster):
+@pytest.mark.parametrize("is_space_freed", [True, False])
+def test_recovery_of_a_peer_during_a_full_disk_ends_its_task(cluster, is_space_freed):
     requester, worker, address = start_pair(cluster)
     volume = Volume(worker, 256)
     backup = requester.create_backup()
@@ -102,12 +102,12 @@ def test_recovery_of_a_peer_during_a_full_disk_ends_its_task(cluster):
     requester.restore_backup(backup)
     requester.start().wait_until_ready()
     time.sleep(3)
-    free_volume(volume)
+    if is_space_freed:
+        free_volume(volume)
     details = worker.get_task("bob", task, 20_000)
     assert_promise(details.get("reason") == "peer_restored", details)
 
 
-@pytest.mark.known_bug("28.3")
 def test_routine_rotation_during_a_full_disk_blocks_no_later_retry(cluster):
     sender, recipient, address = start_pair(cluster)
     volume = Volume(recipient, 256)

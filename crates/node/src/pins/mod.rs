@@ -15,7 +15,7 @@ mod watch;
 
 use bytes::Bytes;
 use zoweave_client::types::EventData;
-use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::key_log::{Merge, MergeOutcome};
 use zoweave_protocol::{
     AgentId, AlertKind, Credentials, EncryptionKey, Evidence, HubId, Instant, KeyEvent, KeyState,
@@ -39,6 +39,7 @@ pub struct Pins {
     resolver: Resolver,
     watch_list: WatchList,
     is_access_list_merged: bool,
+    refused_agents: HashSet<AgentId>,
 }
 
 /// A peer's pinned key state.
@@ -80,6 +81,11 @@ impl Pins {
         self.table.permit_reserve(agent);
     }
 
+    /// Returns the agents with a key event that the store has refused since the previous call.
+    pub fn take_refused_agents(&mut self) -> HashSet<AgentId> {
+        std::mem::take(&mut self.refused_agents)
+    }
+
     /// Stores verified `evidence`, raises the alert and has the hub broadcast it.
     pub fn report_evidence(&mut self, context: &mut Context, evidence: Evidence) {
         if self.store_evidence(context, &evidence) {
@@ -94,6 +100,7 @@ impl Pins {
             resolver: Resolver::default(),
             watch_list: WatchList::default(),
             is_access_list_merged: false,
+            refused_agents: HashSet::default(),
         }
     }
 
@@ -129,6 +136,9 @@ impl Pins {
         self.table.evict_unused_pins(now, settings);
         self.resolver.renewed_notices.evict_unused(now, settings.notice_refresh_interval());
         self.handle_lookup_timeouts(context);
+        for (agent, tip) in self.table.take_admissible_pins(context.io) {
+            self.watch_list.queue_entry(agent, tip);
+        }
         self.watch_list.flush(context);
         if let Some(link) = self.watch_list.get_synchronized_link() {
             self.resolver.send_queries(context, link);
@@ -136,7 +146,10 @@ impl Pins {
     }
 
     pub(crate) fn next_timeout(&self) -> Option<Instant> {
-        self.resolver.next_timeout().into_iter().chain(self.watch_list.next_timeout()).min()
+        [self.resolver.next_timeout(), self.watch_list.next_timeout(), self.table.next_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Verifies consecutive `events`, and advances or creates the pin of `agent`. A new pin is
@@ -150,7 +163,8 @@ impl Pins {
     ) -> Result<MergeOutcome, AdmissionError> {
         let merge = self.table.compute_merge(&context.io.store, agent, events);
         if initiator == Initiator::Peer && !merge.appended.is_empty() {
-            self.table.admit_events(context.io, (agent, hub), merge.appended.len())?;
+            (self.table.admit_events(context.io, (agent, hub), merge.appended.len()))
+                .inspect_err(|_| _ = self.refused_agents.insert(agent))?;
         }
         let outcome = self.store_merge(context, hub, merge);
         if outcome != MergeOutcome::Known {

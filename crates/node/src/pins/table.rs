@@ -1,6 +1,7 @@
 //! The stored pins, peers' logs and evidence, with a bounded cache of the pins in use.
 
 use std::ops::Bound;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::collections::{Cache, HashMap, HashSet};
@@ -10,7 +11,7 @@ use zoweave_protocol::{
 };
 use zoweave_runtime::store::{Account, AccountKind, AdmissionError, Migration, ReservePurpose};
 use zoweave_runtime::token_bucket::{Rate, TokenBucket};
-use zoweave_runtime::{Io, Store, Table};
+use zoweave_runtime::{Io, Store, Table, Timers};
 
 use super::sender::SenderRejection;
 use crate::{Reply, table_ids};
@@ -21,6 +22,10 @@ const PIN_CACHE_CAPACITY: usize = 32_768;
 const EVENT_BYTES: u64 = 512;
 /// The bytes of events that may use the disk's reserve: 16,384 events at once, and about one a minute.
 const RESERVE_RATE: Rate = Rate { tokens_per_second: 8, burst_tokens: 8 << 20 };
+/// Freed disk space causes no input, so the node polls for it.
+const ADMISSION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The most pins per interval, since the hub closes a link that causes too many reads.
+const MAX_ADMISSION_CHECK_COUNT: usize = 256;
 const MILLISECONDS_PER_DAY: u64 = 86_400_000;
 
 const PINS: Table<AgentId, Pin> = Table::new(table_ids::PINS);
@@ -96,12 +101,22 @@ pub(super) struct PinTable {
     duplicitous_agents: HashSet<AgentId>,
     /// The pins whose verified next event was refused. Their keys are revoked.
     incomplete_pins: HashMap<AgentId, IncompletePin>,
+    /// The incomplete pins whose events were not requested since their last refusal.
+    admission_checks: Timers<AgentId>,
+    /// The earliest time of the next batch of those checks.
+    next_check_time: Instant,
     reserve_budget: TokenBucket,
 }
 
 struct IncompletePin {
     error: AdmissionError,
     may_use_reserve: bool,
+}
+
+impl IncompletePin {
+    fn can_use_reserve(&self, store: &Store, byte_count: u64) -> bool {
+        self.may_use_reserve && store.can_use_reserve(ReservePurpose::Completion, byte_count)
+    }
 }
 
 impl PinTable {
@@ -112,6 +127,8 @@ impl PinTable {
             cache: Cache::new(PIN_CACHE_CAPACITY),
             duplicitous_agents,
             incomplete_pins: HashMap::default(),
+            admission_checks: Timers::new(),
+            next_check_time: Instant(0),
             reserve_budget: TokenBucket::default(),
         }
     }
@@ -149,14 +166,42 @@ impl PinTable {
                 .incomplete_pins
                 .entry(agent)
                 .or_insert(IncompletePin { error, may_use_reserve: false });
-            if pin.may_use_reserve
-                && store.can_use_reserve(ReservePurpose::Completion, byte_count)
+            if pin.can_use_reserve(store, byte_count)
                 && self.reserve_budget.try_take(RESERVE_RATE, now.monotonic, byte_count)
             {
                 return Ok(());
             }
+            self.admission_checks.set_if_earlier(agent, now.monotonic + ADMISSION_CHECK_INTERVAL);
         }
         result
+    }
+
+    /// Returns incomplete pins whose next event now fits, each once per refusal.
+    pub fn take_admissible_pins(&mut self, io: &Io<Reply>) -> Vec<(AgentId, Tip)> {
+        let (store, now, mut pins) = (&io.store, io.now.monotonic, Vec::new());
+        if self.next_timeout().is_none_or(|time| now < time) {
+            return pins;
+        }
+        self.next_check_time = now + ADMISSION_CHECK_INTERVAL;
+        for _ in 0..MAX_ADMISSION_CHECK_COUNT {
+            let Some(agent) = self.admission_checks.pop_due(now) else { break };
+            let Some(incomplete_pin) = self.incomplete_pins.get(&agent) else { continue };
+            let uses_reserve = incomplete_pin.can_use_reserve(store, EVENT_BYTES)
+                && self.reserve_budget.has_tokens(RESERVE_RATE, now);
+            let Some(pin) = self.get_pin(store, agent) else { continue };
+            if uses_reserve
+                || store.check_admission(&build_account(pin.account_hub), EVENT_BYTES).is_ok()
+            {
+                pins.push((agent, pin.state.tip));
+            } else {
+                self.admission_checks.set(agent, self.next_check_time);
+            }
+        }
+        pins
+    }
+
+    pub fn next_timeout(&self) -> Option<Instant> {
+        self.admission_checks.next().map(|time| time.max(self.next_check_time))
     }
 
     pub fn permit_reserve(&mut self, agent: AgentId) {

@@ -150,6 +150,12 @@ impl Inbox {
     }
 
     pub(super) fn grant_credit(&mut self, services: &mut Services) {
+        // A refused key event may be the recovery that ends a task.
+        for peer in services.pins.take_refused_agents() {
+            if services.tasks.has_open_task_with(peer) {
+                services.pins.permit_reserve(peer);
+            }
+        }
         let mut full_queues = std::mem::take(&mut self.withheld_credit.full_queues);
         let refused = &self.withheld_credit.refused;
         let drained_queues =

@@ -93,11 +93,14 @@ fn full_disk_refuses_a_pushed_event_but_still_revokes_the_key() {
     simulation.set_disk_full(Host::Node(bob.node), true);
     rotate_for_emergency(&mut simulation, &alice);
     simulation.run_for(SECOND);
-    simulation.set_disk_full(Host::Node(bob.node), false);
     simulation.set_consumer_mode(bob.node, ConsumerMode::Acknowledge);
     simulation.run_for(SECOND);
-
     assert!(!has_pin(&simulation, bob.node, &alice, 1));
+    assert!(simulation.history().list_handled_messages(bob.node).is_empty());
+
+    simulation.set_disk_full(Host::Node(bob.node), false);
+    simulation.run_for(2 * SECOND);
+    assert!(has_pin(&simulation, bob.node, &alice, 1));
     assert!(simulation.history().list_handled_messages(bob.node).is_empty());
     exchange_message(&mut simulation, &alice, &bob);
 }
