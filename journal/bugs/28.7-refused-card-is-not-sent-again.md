@@ -1,6 +1,6 @@
 # 28.7 A card that a full hub refused is not sent again
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -17,16 +17,13 @@ The hub drops the update without an answer (`hub/src/directory/mod.rs:169`), and
 
 ## Fix
 
-None was attempted. Repeat unconfirmed changes on a timer.
+The node repeats each update every 10 s until the hub confirms it. That includes the update of an attach, which a restored hub
+with a full disk refuses too.
 
 ## Tests
 
-`tests/regressions/test_resource_faults.py`: `test_card_is_listed_once_its_hub_has_space` (expected to fail).
+`tests/regressions/test_resource_faults.py`: `test_card_is_listed_once_its_hub_has_space`.
 
 ## Cost
 
-None.
-
-## Remaining
-
-A card that a full hub refused is not sent again.
+An acting primary confirms nothing, so during a failover a node signs and sends up to 50 cards a second.

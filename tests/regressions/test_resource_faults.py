@@ -162,7 +162,6 @@ def test_small_result_arrives_with_a_third_of_the_reserve(cluster):
     assert_promise(details["state"] == "completed", details)
 
 
-@pytest.mark.known_bug("28.7")
 def test_card_is_listed_once_its_hub_has_space(cluster):
     hub = cluster.start_hubs(2)[0]
     volume = Volume(hub, 256)

@@ -314,7 +314,7 @@ impl Components {
             self.access.flush(context, &mut self.links, &mut self.identity);
         }
         self.messaging.flush(context, &self.links, &mut self.identity, &mut self.pins);
-        self.directory.flush(context, &mut self.pins);
+        self.directory.flush(context, &self.identity, &mut self.pins);
         let (agents, services) = &mut self.borrow_agents(context);
         agents.flush(services);
         // These three send what the components above have queued with them.

@@ -2,6 +2,7 @@
 //!
 //! The node owns each card. It signs and sends it again at every attach, so the listing follows
 //! rotations, moves and restores of the hub. It repeats a withdrawal for the same reason.
+//! It also repeats an update that the hub does not answer, as when the hub's disk is full.
 //! After the node's own restore, the hub answers with any later change, and the node adopts that.
 
 mod search;
@@ -16,7 +17,7 @@ use zoweave_protocol::key_log::RotationReason;
 use zoweave_protocol::wire::directory::{DirectoryEntry, DirectoryFrame};
 use zoweave_protocol::{AgentId, Instant, Name, Timestamp};
 use zoweave_runtime::scheduling::Waiters;
-use zoweave_runtime::{LinkId, RequestId, Store, Table};
+use zoweave_runtime::{LinkId, RequestId, Store, Table, Timers};
 
 use self::search::Searches;
 use crate::command::DirectoryCommand;
@@ -27,6 +28,9 @@ use crate::{Context, Event, table_ids};
 
 /// How long a command waits for the hub to store the change.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// Between the retries of different agents, since the hub closes a link that causes too many reads.
+const RETRY_SPACING: Duration = Duration::from_millis(20);
 
 /// `None` records a withdrawal. An agent that never published has no row.
 const OWN_CARDS: Table<AgentId, Option<CardContent>> = Table::new(table_ids::OWN_CARDS);
@@ -41,6 +45,9 @@ pub(crate) struct Directory {
     /// The tag of each change of this process that the hub has not confirmed.
     new_tags: HashMap<AgentId, u64>,
     next_tag: u64,
+    /// The agents whose latest update has no answer.
+    retries: Timers<AgentId>,
+    last_retry_time: Instant,
 }
 
 impl Directory {
@@ -74,9 +81,10 @@ impl Directory {
     ) {
         match frame {
             DirectoryFrame::Updated { tag, agent } => {
-                if self.new_tags.get(&agent) != Some(&tag) {
+                if self.new_tags.get(&agent).copied().unwrap_or(0) != tag {
                     return;
                 }
+                self.retries.cancel(&agent);
                 self.new_tags.swap_remove(&agent);
                 for request in self.unconfirmed.list_requests(&agent) {
                     let listing =
@@ -104,15 +112,27 @@ impl Directory {
         }
     }
 
-    pub fn flush(&mut self, context: &mut Context, pins: &mut Pins) {
-        while let Some((request, listing)) = self.unconfirmed.pop_due(context.io.now.monotonic) {
+    pub fn flush(&mut self, context: &mut Context, identity: &Identity, pins: &mut Pins) {
+        let now = context.io.now.monotonic;
+        while let Some((request, listing)) = self.unconfirmed.pop_due(now) {
             context.io.reply(request, listing.into());
+        }
+        if self.last_retry_time + RETRY_SPACING <= now
+            && let Some(agent) = self.retries.pop_due(now)
+        {
+            self.last_retry_time = now;
+            self.send_update(context, identity, agent);
         }
         self.searches.flush(context, pins);
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
-        self.unconfirmed.next_deadline().into_iter().chain(self.searches.next_timeout()).min()
+        let retry_time =
+            self.retries.next().map(|time| time.max(self.last_retry_time + RETRY_SPACING));
+        [self.unconfirmed.next_deadline(), self.searches.next_timeout(), retry_time]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     fn set_card(
@@ -151,7 +171,7 @@ impl Directory {
     }
 
     /// An agent that is not attached sends nothing until it is.
-    fn send_update(&self, context: &mut Context, identity: &Identity, agent: AgentId) {
+    fn send_update(&mut self, context: &mut Context, identity: &Identity, agent: AgentId) {
         let Some(attached) = identity.get_attached(agent) else { return };
         let entry = match context.io.store.get(&OWN_CARDS, &agent) {
             None => return,
@@ -167,6 +187,7 @@ impl Directory {
         let new_tag = self.new_tags.get(&agent).copied();
         let (tag, is_new) = (new_tag.unwrap_or(0), new_tag.is_some());
         context.io.send(attached.link, DirectoryFrame::Update { tag, agent, entry, is_new });
+        self.retries.set(agent, context.io.now.monotonic + RETRY_INTERVAL);
     }
 
     /// Takes over a change that a restore has erased. The stored card replaces one that a thief or
