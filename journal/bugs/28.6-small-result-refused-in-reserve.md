@@ -1,6 +1,6 @@
 # 28.6 A small result is refused once half of the reserve is used
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -18,16 +18,12 @@ the limit of an eighth.
 
 ## Fix
 
-None was attempted. Pass `Completion` for a terminal update.
+An update that sets a terminal state of an open task passes `ReservePurpose::Completion`, as it does in the outbox.
 
 ## Tests
 
-`tests/regressions/test_resource_faults.py`: `test_small_result_arrives_with_a_third_of_the_reserve` (expected to fail).
+`tests/regressions/test_resource_faults.py`: `test_small_result_arrives_with_a_third_of_the_reserve`.
 
 ## Cost
 
-None.
-
-## Remaining
-
-A small result is refused once half of the reserve is used.
+Such updates of up to 16 KiB may leave only an eighth of the reserve.

@@ -150,7 +150,6 @@ def test_home_hub_with_a_fast_clock_leaves_its_agents_to_the_backup(cluster):
     assert_promise(recipient.receive_texts(30_000), recipient.get_agent("bob"))
 
 
-@pytest.mark.known_bug("28.6")
 def test_small_result_arrives_with_a_third_of_the_reserve(cluster):
     requester, worker, address = start_pair(cluster)
     volume = Volume(requester, 256)

@@ -27,6 +27,7 @@ pub(super) struct InboxDemand {
     queue: Option<Name>,
     link: Link,
     updated_task: Option<TaskId>,
+    ends_task: bool,
     size_bytes: u64,
 }
 
@@ -39,6 +40,10 @@ impl From<&AcceptedMessage> for InboxDemand {
             link: build_link(header, content),
             updated_task: (content.task.filter(|part| part.is_update()))
                 .map(|part| part.compute_task_id(header.sender, header.message_id)),
+            ends_task: content
+                .task
+                .and_then(|part| part.state())
+                .is_some_and(|state| state.is_terminal()),
             size_bytes: content.body.size_bytes().into(),
         }
     }
@@ -55,7 +60,8 @@ impl Inbox {
     /// soon finished, and may be the predecessor for which the stored messages wait. Like the update of an
     /// open task, it may then use the disk's reserve.
     pub(super) fn lacks_capacity(&self, services: &Services, demand: &InboxDemand) -> bool {
-        let InboxDemand { key, hub, ref queue, link, updated_task, size_bytes } = *demand;
+        let InboxDemand { key, hub, ref queue, link, updated_task, ends_task, size_bytes } =
+            *demand;
         let (InboxKey { agent, sender, .. }, store) = (key, services.store());
         let has_consumer = self.consumers.iter_subscribed_queues(agent).any(|other| other == queue);
         let follows_gap = || self.follow_links(services, key, link, &mut None).is_some();
@@ -68,9 +74,14 @@ impl Inbox {
                 && self.accounts.claims.get_usage(&queue).message_count
                     < self.accounts.queues.get_usage(&queue).message_count
         };
-        let uses_reserve = store.can_use_reserve(ReservePurpose::Progress, size_bytes)
-            && (updated_task.is_some_and(|id| services.tasks.get_open_role((agent, id)).is_some())
-                || (is_exempt && has_waiting_message()));
+        let updates_open_task =
+            || updated_task.is_some_and(|id| services.tasks.get_open_role((agent, id)).is_some());
+        let purpose = match ends_task && updates_open_task() {
+            true => ReservePurpose::Completion,
+            false => ReservePurpose::Progress,
+        };
+        let uses_reserve = store.can_use_reserve(purpose, size_bytes)
+            && (updates_open_task() || (is_exempt && has_waiting_message()));
         if !uses_reserve
             && store.check_admission(&build_finished_account(hub, sender), size_bytes).is_err()
         {
