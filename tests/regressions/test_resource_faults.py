@@ -61,7 +61,6 @@ def test_hub_that_starts_with_a_fast_clock_keeps_acknowledged_mail(cluster):
     )
 
 
-@pytest.mark.known_bug("28.2")
 def test_full_worker_gets_an_answer_behind_a_new_request(cluster):
     requester, worker, address = start_pair(cluster)
     volume = Volume(worker, 256)
@@ -78,14 +77,16 @@ def test_full_worker_gets_an_answer_behind_a_new_request(cluster):
     assert_promise(has_answer, "the accepted task waits behind the refused request")
 
 
-@pytest.mark.known_bug("28.2")
-def test_full_requester_gets_a_result_behind_a_plain_message(cluster):
+@pytest.mark.parametrize(
+    "text", ["plain", pytest.param("x" * 32_768, id="large", marks=pytest.mark.known_bug("28.2"))]
+)
+def test_full_requester_gets_a_result_behind_a_plain_message(cluster, text):
     requester, worker, address = start_pair(cluster)
     volume = Volume(requester, 256)
     task = requester.open_task("alice", address, "request", timeout_ms=20_000)
     assert worker.receive_texts() == ["request"]
     fill_volume(volume)
-    worker.send_message("bob", requester.get_agent("alice")["address"], "plain")
+    worker.send_message("bob", requester.get_agent("alice")["address"], text)
     assert worker.update_task("bob", task, "result", state="completed")[0] == 200
     details = requester.get_task("alice", task, 25_000)
     assert_promise(details["state"] == "completed", details)

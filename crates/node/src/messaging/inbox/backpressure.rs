@@ -1,7 +1,8 @@
 //! Keeps one sender or hub from taking the space of all others.
 
 use zoweave_protocol::{HubId, Name, TaskId};
-use zoweave_runtime::store::ReservePurpose;
+use zoweave_runtime::store::{MAX_SMALL_ITEM_BYTES, ReservePurpose};
+use zoweave_runtime::token_bucket::Rate;
 
 use super::Inbox;
 use super::accounts::build_finished_account;
@@ -19,6 +20,11 @@ const LIMIT_PERCENT: u64 = 6400;
 const SENDER_QUARTERS: u64 = 2;
 const SENDER_HUB_QUARTERS: u64 = 3;
 const RECIPIENT_QUARTERS: u64 = 4;
+/// The bytes of new messages that may use the disk's reserve because a task's update may follow them.
+/// The rest of the reserve stays available for the updates themselves.
+const PREDECESSOR_RATE: Rate = Rate { tokens_per_second: 64, burst_tokens: 1 << 20 };
+/// What the rows of such a message add to its body.
+const PREDECESSOR_OVERHEAD_BYTES: u64 = 1024;
 
 /// What the limits depend on, so that a refused message can be checked again without its payload.
 pub(super) struct InboxDemand {
@@ -54,12 +60,49 @@ impl Inbox {
         self.lacks_capacity(services, &message.into())
     }
 
+    /// A refusal holds back the whole stream. So a small message from the peer of an open task may use
+    /// the disk's reserve, within [`PREDECESSOR_RATE`].
+    pub(super) fn lacks_capacity(&self, services: &Services, demand: &InboxDemand) -> bool {
+        let may_precede_update = || {
+            demand.size_bytes <= MAX_SMALL_ITEM_BYTES
+                && services.tasks.has_open_task_with(demand.key.sender)
+                && (self.withheld_credit.predecessor_budget)
+                    .has_tokens(PREDECESSOR_RATE, services.now().monotonic)
+        };
+        self.exceeds_shares(services, demand, false)
+            && (!may_precede_update() || self.exceeds_shares(services, demand, true))
+    }
+
+    /// Records `message`, and charges it to [`PREDECESSOR_RATE`] if only that has admitted it.
+    pub(super) fn record_and_charge_message(
+        &mut self,
+        services: &mut Services,
+        message: AcceptedMessage,
+    ) {
+        let size_bytes = u64::from(message.content.body.size_bytes());
+        let is_charged = services.store().is_disk_nearly_full()
+            && self.exceeds_shares(services, &(&message).into(), false)
+            && !self.exceeds_limit(services, &message)
+            && !self.has_record(services, &message);
+        self.record_message(services, message);
+        if is_charged {
+            let (now, byte_count) =
+                (services.now().monotonic, size_bytes + PREDECESSOR_OVERHEAD_BYTES);
+            self.withheld_credit.predecessor_budget.take_tokens(PREDECESSOR_RATE, now, byte_count);
+        }
+    }
+
     /// A message that no consumer can reach gets only part of each share, and leaves the rest to others.
     ///
     /// The first message of a stream is exempt while its consumer has nothing else to claim. It is
     /// soon finished, and may be the predecessor for which the stored messages wait. Like the update of an
     /// open task, it may then use the disk's reserve.
-    pub(super) fn lacks_capacity(&self, services: &Services, demand: &InboxDemand) -> bool {
+    fn exceeds_shares(
+        &self,
+        services: &Services,
+        demand: &InboxDemand,
+        may_precede_update: bool,
+    ) -> bool {
         let InboxDemand { key, hub, ref queue, link, updated_task, ends_task, size_bytes } =
             *demand;
         let (InboxKey { agent, sender, .. }, store) = (key, services.store());
@@ -81,7 +124,7 @@ impl Inbox {
             false => ReservePurpose::Progress,
         };
         let uses_reserve = store.can_use_reserve(purpose, size_bytes)
-            && (updates_open_task() || (is_exempt && has_waiting_message()));
+            && (may_precede_update || updates_open_task() || (is_exempt && has_waiting_message()));
         if !uses_reserve
             && store.check_admission(&build_finished_account(hub, sender), size_bytes).is_err()
         {

@@ -14,6 +14,7 @@ use zoweave_protocol::wire::relay::{
 use zoweave_protocol::{AgentId, Instant, MessageId};
 use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::store::{MAX_SMALL_ITEM_BYTES, ReservePurpose};
+use zoweave_runtime::token_bucket::TokenBucket;
 use zoweave_runtime::{LinkId, Timers};
 
 use super::Inbox;
@@ -48,6 +49,8 @@ pub(super) struct WithheldCredit {
     resuming: HashMap<LinkStream, ResumingStream>,
     refusal_checks: Timers<LinkStream>,
     unsent_grants: HashSet<LinkStream>,
+    /// Limits the new messages that a full disk takes to keep the streams of open tasks moving.
+    pub(super) predecessor_budget: TokenBucket,
 }
 
 struct RefusedStream {
@@ -133,7 +136,7 @@ impl Inbox {
         if self.withheld_credit.refused.contains_key(&stream) {
             return TransferAnswer::Refused(Refusal::InboxFull);
         }
-        self.record_message(services, accepted);
+        self.record_and_charge_message(services, accepted);
         let credit = self.compute_credit(services, &queue, stream.1.sender);
         if credit == Credit::Exhausted {
             self.withhold_credit(queue, stream);
@@ -287,7 +290,7 @@ impl Inbox {
         refusal_checks.set_if_earlier(stream, refused_at + REFUSAL_CHECK_INTERVAL);
     }
 
-    fn has_record(
+    pub(super) fn has_record(
         &self,
         services: &Services,
         AcceptedMessage { header, .. }: &AcceptedMessage,
