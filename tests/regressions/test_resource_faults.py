@@ -140,13 +140,24 @@ def test_failover_with_slow_syncs_delivers_a_message(cluster):
     assert_promise(messages, f"no offer in 150 s, with change_count={change_count} primaries")
 
 
-@pytest.mark.known_bug("28.5")
 def test_home_hub_with_a_fast_clock_leaves_its_agents_to_the_backup(cluster):
     sender, recipient, address = start_pair(cluster, 6, clock_offset_file="clock-offset")
     sender.send_message("alice", address, "before")
     assert recipient.receive_texts() == ["before"]
     cluster.hubs[1].set_clock_offset(600_000)
     time.sleep(3)
+    sender.send_message("alice", address, "during")
+    assert_promise(recipient.receive_texts(30_000), recipient.get_agent("bob"))
+
+
+@pytest.mark.known_bug("28.5")
+def test_home_hub_that_starts_with_a_slow_clock_leaves_its_agents_to_the_backup(cluster):
+    sender, recipient, address = start_pair(cluster, 6, clock_offset_file="clock-offset")
+    hub = cluster.hubs[1]
+    hub.stop()
+    hub.set_clock_offset(-600_000)
+    hub.start()
+    time.sleep(8)
     sender.send_message("alice", address, "during")
     assert_promise(recipient.receive_texts(30_000), recipient.get_agent("bob"))
 

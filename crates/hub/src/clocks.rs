@@ -35,6 +35,21 @@ impl Context<'_> {
         self.estimate_peer_time().filter(|time| *time + max_clock_skew < now).unwrap_or(now)
     }
 
+    /// Returns whether this hub's clock is over `max_clock_skew` ahead of most peers', and of at least two.
+    ///
+    /// The reports cannot show that it is behind: they also appear so after all clocks have stepped
+    /// back. A forward step restarts a hub, which renews its reports.
+    pub(crate) fn is_clock_ahead(&self) -> bool {
+        let (now, reports) = (self.io.now, &self.peer_clocks.0);
+        let min_time = now.wall - self.config.settings.max_clock_skew;
+        let behind_count = (reports.values())
+            .filter(|&&(time, received_at)| {
+                time + now.monotonic.duration_since(received_at) < min_time
+            })
+            .count();
+        behind_count >= 2 && 2 * behind_count > reports.len()
+    }
+
     /// Returns the time by which stored envelopes expire, or `None` until a peer has reported its clock.
     pub(crate) fn read_expiry_time(&self) -> Option<Timestamp> {
         (!self.peer_clocks.0.is_empty())

@@ -233,7 +233,12 @@ impl Views {
         self.members.values_mut().for_each(|member| member.advance_catch_up(context));
         self.clear_restore_marks(context, witness);
         self.flush_guard(context);
+        let is_clock_ahead = context.is_clock_ahead();
         for member in self.members.values_mut() {
+            if std::mem::replace(&mut member.roles.is_clock_ahead, is_clock_ahead) != is_clock_ahead
+            {
+                member.wakeup.request_flush();
+            }
             member.confirm_batches(context, &self.guard);
             member.flush(context, witness, &mut self.guard);
         }
