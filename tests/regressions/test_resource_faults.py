@@ -36,7 +36,6 @@ def free_volume(volume):
     time.sleep(2)
 
 
-@pytest.mark.known_bug("28.1")
 def test_hub_that_starts_with_a_fast_clock_keeps_acknowledged_mail(cluster):
     sender, recipient, address = start_pair(cluster, 6, clock_offset_file="clock-offset")
     hub = cluster.hubs[1]
@@ -62,7 +61,6 @@ def test_hub_that_starts_with_a_fast_clock_keeps_acknowledged_mail(cluster):
     )
 
 
-@pytest.mark.known_bug("28.2")
 def test_full_worker_gets_an_answer_behind_a_new_request(cluster):
     requester, worker, address = start_pair(cluster)
     volume = Volume(worker, 256)
@@ -79,21 +77,23 @@ def test_full_worker_gets_an_answer_behind_a_new_request(cluster):
     assert_promise(has_answer, "the accepted task waits behind the refused request")
 
 
-@pytest.mark.known_bug("28.2")
-def test_full_requester_gets_a_result_behind_a_plain_message(cluster):
+@pytest.mark.parametrize(
+    "text", ["plain", pytest.param("x" * 32_768, id="large", marks=pytest.mark.known_bug("28.2"))]
+)
+def test_full_requester_gets_a_result_behind_a_plain_message(cluster, text):
     requester, worker, address = start_pair(cluster)
     volume = Volume(requester, 256)
     task = requester.open_task("alice", address, "request", timeout_ms=20_000)
     assert worker.receive_texts() == ["request"]
     fill_volume(volume)
-    worker.send_message("bob", requester.get_agent("alice")["address"], "plain")
+    worker.send_message("bob", requester.get_agent("alice")["address"], text)
     assert worker.update_task("bob", task, "result", state="completed")[0] == 200
     details = requester.get_task("alice", task, 25_000)
     assert_promise(details["state"] == "completed", details)
 
 
-@pytest.mark.known_bug("28.3")
-def test_recovery_of_a_peer_during_a_full_disk_ends_its_task(cluster):
+@pytest.mark.parametrize("is_space_freed", [True, False])
+def test_recovery_of_a_peer_during_a_full_disk_ends_its_task(cluster, is_space_freed):
     requester, worker, address = start_pair(cluster)
     volume = Volume(worker, 256)
     backup = requester.create_backup()
@@ -103,12 +103,12 @@ def test_recovery_of_a_peer_during_a_full_disk_ends_its_task(cluster):
     requester.restore_backup(backup)
     requester.start().wait_until_ready()
     time.sleep(3)
-    free_volume(volume)
+    if is_space_freed:
+        free_volume(volume)
     details = worker.get_task("bob", task, 20_000)
     assert_promise(details.get("reason") == "peer_restored", details)
 
 
-@pytest.mark.known_bug("28.3")
 def test_routine_rotation_during_a_full_disk_blocks_no_later_retry(cluster):
     sender, recipient, address = start_pair(cluster)
     volume = Volume(recipient, 256)
@@ -140,7 +140,6 @@ def test_failover_with_slow_syncs_delivers_a_message(cluster):
     assert_promise(messages, f"no offer in 150 s, with change_count={change_count} primaries")
 
 
-@pytest.mark.known_bug("28.5")
 def test_home_hub_with_a_fast_clock_leaves_its_agents_to_the_backup(cluster):
     sender, recipient, address = start_pair(cluster, 6, clock_offset_file="clock-offset")
     sender.send_message("alice", address, "before")
@@ -151,7 +150,18 @@ def test_home_hub_with_a_fast_clock_leaves_its_agents_to_the_backup(cluster):
     assert_promise(recipient.receive_texts(30_000), recipient.get_agent("bob"))
 
 
-@pytest.mark.known_bug("28.6")
+@pytest.mark.known_bug("28.5")
+def test_home_hub_that_starts_with_a_slow_clock_leaves_its_agents_to_the_backup(cluster):
+    sender, recipient, address = start_pair(cluster, 6, clock_offset_file="clock-offset")
+    hub = cluster.hubs[1]
+    hub.stop()
+    hub.set_clock_offset(-600_000)
+    hub.start()
+    time.sleep(8)
+    sender.send_message("alice", address, "during")
+    assert_promise(recipient.receive_texts(30_000), recipient.get_agent("bob"))
+
+
 def test_small_result_arrives_with_a_third_of_the_reserve(cluster):
     requester, worker, address = start_pair(cluster)
     volume = Volume(requester, 256)
@@ -163,7 +173,6 @@ def test_small_result_arrives_with_a_third_of_the_reserve(cluster):
     assert_promise(details["state"] == "completed", details)
 
 
-@pytest.mark.known_bug("28.7")
 def test_card_is_listed_once_its_hub_has_space(cluster):
     hub = cluster.start_hubs(2)[0]
     volume = Volume(hub, 256)
