@@ -12,25 +12,10 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [19.2](19.2-delayed-retry-fails.md) A recovered sender's delayed retry fails
 - [19.3](19.3-recovery-fails-untransmitted-messages.md) A recovery without a complete entry fails untransmitted messages
 - [24.5](24.5-idle-time-counts-as-downtime.md) Idle time before a restart counts as downtime, and delays expiries
-- [28.1](28.1-fast-hub-clock-deletes-mail.md) A hub with a fast clock deletes acknowledged mail
-- [28.2](28.2-update-waits-behind-refused-message.md) On a full disk, a task's update waits behind a refused message
-- [28.3](28.3-refused-key-event-is-not-fetched-again.md) A key event that a full disk refused is not fetched again
 - [28.4](28.4-slow-syncs-prevent-failover.md) With slow syncs, each acting primary resigns before it delivers
-- [28.5](28.5-no-failover-from-wrong-clock.md) A home hub with a wrong clock keeps agents that it cannot attach
-- [28.6](28.6-small-result-refused-in-reserve.md) A small result is refused once half of the reserve is used
-- [28.7](28.7-refused-card-is-not-sent-again.md) A card that a full hub refused is not sent again
-- [29.1](29.1-revoked-copy-fails-stored-mail.md) A revoked copy's block fails a restored node's mail
-- [29.2](29.2-rotation-after-restore-loses-blocks.md) An emergency rotation on a restored node loses the blocks since the backup
-- [29.3](29.3-generation-of-replaced-secret.md) A restored node applies a replaced secret's generation to its successor
-- [29.4](29.4-second-restore-erases-rotation-bound.md) A second restore erases the bound on lost rotations, and revives a revoked key
 - [29.5](29.5-upgrade-applies-revoked-copys-rules.md) The upgrade applies the rules of a copy that 0.2 revoked
-- [29.6](29.6-upgraded-node-has-no-former-keys.md) An upgraded node does not write the list of a secret that 0.2 replaced
-- [29.7](29.7-upgraded-node-adopts-other-secret.md) After `restore --empty`, an upgraded node accepts another node's secret
-- [29.8](29.8-killed-reset-removes-token.md) After a killed `token --reset`, the node does not start
-- [29.9](29.9-replaced-secret-starts-generation.md) The holder of a replaced secret lifts a restored node's blocks
 - [29.10](29.10-list-under-agent-key-is-lost.md) A rebuilt node misses the access list that it wrote under an agent's key
 - [29.11](29.11-former-lists-fill-access-quota.md) Former access lists fill the hub's quota, and later revocations reach no hub
-- [29.12](29.12-emptied-node-trusts-revoked-token.md) An emptied node without its secret gives a revoked token all its rights
 - [30.1](30.1-earlier-handle-takes-next-task.md) The handle of a failed task returns the next task's result, or cancels that task
 - [30.2](30.2-update-repeats-earlier-tasks-update.md) An update is reported as delivered because an earlier task had the same one
 - [30.3](30.3-cached-outcome-of-earlier-send.md) `wait_for_outcome` returns the cached outcome of an earlier message with the same key
@@ -85,6 +70,11 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [20.1](20.1-late-handler-completes-next-task.md) A late handler completes the next task with the same key
 - [22.6](22.6-restore-accepts-foreign-snapshot.md) `restore` accepts the snapshot of another hub or kind of process
 - [26.3](26.3-restore-revives-earlier-outcome.md) A restore gives a reused key the outcome of its earlier message
+- [28.2](28.2-update-waits-behind-refused-message.md) On a full disk, a task's update waits behind a refused message
+- [28.5](28.5-no-failover-from-wrong-clock.md) A home hub with a wrong clock keeps agents that it cannot attach
+- [29.2](29.2-rotation-after-restore-loses-blocks.md) An emergency rotation on a restored node loses the blocks since the backup
+- [29.9](29.9-replaced-secret-starts-generation.md) The holder of a replaced secret lifts a restored node's blocks
+- [29.12](29.12-emptied-node-trusts-revoked-token.md) An emptied node without its secret gives a revoked token all its rights
 
 ## Fixed
 
@@ -289,3 +279,13 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [26.2](26.2-checker-rejects-group-restore-alert.md) The simulator's checker rejects a justified `cold_start` alert
 - [27.1](27.1-rebuilt-node-waits-for-former-hub.md) A rebuilt node waits for a stopped hub that its agents have left
 - [27.2](27.2-second-restore-loses-rotation-bound.md) A second restore loses the bound on lost rotations
+- [28.1](28.1-fast-hub-clock-deletes-mail.md) A hub with a fast clock deletes acknowledged mail
+- [28.3](28.3-refused-key-event-is-not-fetched-again.md) A key event that a full disk refused is not fetched again
+- [28.6](28.6-small-result-refused-in-reserve.md) A small result is refused once half of the reserve is used
+- [28.7](28.7-refused-card-is-not-sent-again.md) A card that a full hub refused is not sent again
+- [29.1](29.1-revoked-copy-fails-stored-mail.md) A revoked copy's block fails a restored node's mail
+- [29.3](29.3-generation-of-replaced-secret.md) A restored node applies a replaced secret's generation to its successor
+- [29.4](29.4-second-restore-erases-rotation-bound.md) A second restore erases the bound on lost rotations, and revives a revoked key
+- [29.6](29.6-upgraded-node-has-no-former-keys.md) An upgraded node does not write the list of a secret that 0.2 replaced
+- [29.7](29.7-upgraded-node-adopts-other-secret.md) After `restore --empty`, an upgraded node accepts another node's secret
+- [29.8](29.8-killed-reset-removes-token.md) After a killed `token --reset`, the node does not start
