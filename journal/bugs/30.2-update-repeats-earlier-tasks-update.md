@@ -1,6 +1,6 @@
 # 30.2 An update is reported as delivered because an earlier task had the same one
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -18,17 +18,13 @@ digest has the task's id, but not its request, so the call counts as a repetitio
 
 ## Fix
 
-None was attempted. Compare the record's `send.request_send_id` with the stored task's. If they differ, answer
-`idempotency_conflict` or send a new message.
+An update's content includes the request that its caller means: `request_send_id`, or else the stored task's. The second task's
+update gets `idempotency_conflict` while the key is in use, and a repetition that names the first request still gets its outcome.
 
 ## Tests
 
-In `tests/regressions/test_reused_task_keys.py`, expected to fail: `test_result_is_no_repetition_of_the_earlier_tasks_result`.
+In `tests/regressions/test_reused_task_keys.py`: `test_result_is_no_repetition_of_the_earlier_tasks_result`.
 
 ## Cost
 
-None.
-
-## Remaining
-
-An update that repeats the key and the content of an earlier task with the same id is reported as `delivered` and is not sent.
+A worker needs another key for each task's update.

@@ -70,7 +70,7 @@ def test_handle_of_a_failed_task_does_not_cancel_the_next(cluster, second_key):
     assert_promise(details["state"] == "submitted", details)
 
 
-@pytest.mark.parametrize("second_key", [expect_bug("30.2", "result"), "other"])
+@pytest.mark.parametrize("second_key", ["result", "other"])
 def test_result_is_no_repetition_of_the_earlier_tasks_result(cluster, second_key):
     node, peer, address = start_pair(cluster, clock_offset_file="clock-offset")
 

@@ -50,6 +50,8 @@ pub struct Submission {
     /// The message expires then, if that is before the end of `ttl`.
     pub task_deadline: Option<Timestamp>,
     pub task: Option<TaskPart>,
+    /// For an update, the request of the task that the caller means.
+    pub request_send_id: Option<SendId>,
     pub body: MessageBody,
 }
 
@@ -79,7 +81,11 @@ impl Submission {
             MessageRecord::Finished(message) => (message.send, message.fingerprint),
         };
         match send {
-            Some(send) => send.digest == self.compute_digest(),
+            Some(send) => {
+                let request_ids = send.request_send_id.zip(self.request_send_id);
+                send.digest == self.compute_digest()
+                    && request_ids.is_none_or(|(recorded_id, id)| recorded_id == id)
+            }
             None => self.has_fingerprint(fingerprint),
         }
     }
@@ -143,6 +149,7 @@ impl Outbox {
             ttl,
             task_deadline: None,
             task: None,
+            request_send_id: None,
             body: MessageBody {
                 reply_queue,
                 headers: request.headers,

@@ -15,7 +15,10 @@ use zoweave_runtime::scheduling::Waiters;
 use super::attempts::{check_attempt, check_failure_origin};
 use super::confirmations::{check_confirmable, hold_reply, release_replies, require_confirmation};
 use super::submissions::apply_submissions;
-use super::{MAX_OPEN_TASK_COUNT, TASKS, Task, TaskKey, has_other_request, may_set_state};
+use super::{
+    MAX_OPEN_TASK_COUNT, TASKS, Task, TaskKey, get_request_send_id, has_other_request,
+    may_set_state,
+};
 use crate::command::TasksCommand;
 use crate::contacts;
 use crate::messaging::inbox::{Inbox, TaskStream};
@@ -181,6 +184,7 @@ pub(super) fn open_task(
         // The worker may hold its claim for as long as the task runs.
         ttl: timeout,
         task_deadline: None,
+        request_send_id: None,
         // The first transmission sets both numbers.
         task: Some(TaskPart::Request {
             deadline,
@@ -260,6 +264,8 @@ pub(super) fn update_task(
         ttl: remaining_time.max(services.context.config.settings.message_ttl).min(MAX_MESSAGE_TTL),
         task_deadline: Some(task.deadline),
         task: Some(part),
+        request_send_id: (request.request_send_id)
+            .or_else(|| get_request_send_id(services.store(), key)),
         body: MessageBody {
             payload: std::mem::take(&mut request.payload),
             headers: std::mem::take(&mut request.headers),
