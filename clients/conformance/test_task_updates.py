@@ -297,6 +297,22 @@ def test_task_with_a_reused_key_runs_its_handler(
     assert (second.id, second.wait_for_result()) == (first.id, "done")
 
 
+def test_outcome_of_a_reused_key_is_not_the_cached_one(
+    alice: Driver, bob: Driver, alice_node: Node, tmp_path: Path
+) -> None:
+    alice_node.copy_data_to(tmp_path / "backup")
+    bob.start_server()
+    path = "/v1/agents/alice/messages"
+    body = {"to": bob.address, "payload": {"text": "a"}, "idempotency_key": "key", "ttl_ms": 8000}
+    message_id = alice_node.call_api("POST", path, body)["id"]
+    assert alice.run_command("wait_for_outcome", id=message_id) is None
+    # After the expiry, the restore frees the key, which otherwise takes ten minutes.
+    time.sleep(9)
+    alice_node.restore_data_from(tmp_path / "backup")
+    assert alice_node.call_api("POST", path, body | {"queue": "unread"})["id"] == message_id
+    assert alice.run_command("wait_for_outcome", id=message_id) is not None
+
+
 def test_resumed_task_that_was_canceled_is_not_failed(
     alice: Driver, alice_node: Node, bob_node: Node
 ) -> None:

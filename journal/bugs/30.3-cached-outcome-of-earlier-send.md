@@ -1,6 +1,6 @@
 # 30.3 `wait_for_outcome` returns the cached outcome of an earlier message with the same key
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -18,17 +18,15 @@ clears the entry.
 
 ## Fix
 
-None was attempted. Let the public `wait_for_outcome` forget the cached ending first, as `resume_task` does.
+The libraries use a cached outcome only for a message that the same agent handle submitted. For any other id they ask the node.
+Asking for every id was rejected: a loop that awaits its own submissions would take 100 ms for each.
 
 ## Tests
 
-In `tests/regressions/test_reused_task_keys.py`, expected to fail:
+In `tests/regressions/test_reused_task_keys.py`:
 `test_library_awaits_the_message_that_another_process_submitted`.
+In `clients/conformance/test_task_updates.py`: `test_outcome_of_a_reused_key_is_not_the_cached_one`.
 
 ## Cost
 
-None.
-
-## Remaining
-
-A library's `wait_for_outcome` returns the earlier message's outcome if another process has used the idempotency key again.
+Awaiting a finished message of another process takes a query, after up to 100 ms. An agent handle remembers up to 65,536 more ids.

@@ -92,7 +92,7 @@ def test_result_is_no_repetition_of_the_earlier_tasks_result(cluster, second_key
     assert_promise(is_completed or status == 409, f"status={status} change={change}")
 
 
-@pytest.mark.parametrize("second_key", [expect_bug("30.3", "report"), "other"])
+@pytest.mark.parametrize("second_key", ["report", "other"])
 def test_library_awaits_the_message_that_another_process_submitted(cluster, second_key):
     node, peer, address = start_pair(cluster, clock_offset_file="clock-offset")
     agent = open_library_agent(node, "alice")

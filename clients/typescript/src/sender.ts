@@ -47,6 +47,7 @@ export class Sender {
     const submission = { request, wrapRequest: wrapMessage, target: formatTarget(to, options) };
     const outcome = (await this.#batcher.submitItem(submission, options, signal)) as OutcomeJson;
     if (options.idempotencyKey) this.tracker.recordKeyedSend(outcome);
+    else this.tracker.recordUnkeyedSend(outcome.id);
     return outcome.id;
   }
 

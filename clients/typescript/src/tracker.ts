@@ -31,6 +31,7 @@ export class Tracker {
   readonly #unqueried = new Set<Subject>();
   #recentEndings = new Map<Subject, Ending>();
   #sendIds = new Map<string, string | undefined>();
+  #unkeyedIds = new Map<string, undefined>();
   #isStarted = false;
   /** A query is useless before the stream is open. */
   #isStreamOpen = false;
@@ -72,7 +73,13 @@ export class Tracker {
     return this.#sendIds.get(messageId);
   }
 
+  recordUnkeyedSend(id: string): void {
+    this.#unkeyedIds = evictOlderHalf(this.#unkeyedIds, SEND_ID_CAPACITY).set(id, undefined);
+  }
+
   waitForMessage(id: string): Promise<Ending> {
+    // Another process may have used the idempotency key again since that ending.
+    if (!this.#unkeyedIds.has(id)) this.forgetEnding(`message/${id}`);
     return this.waitForEnd(buildSubject(id, this.getSendId(id)));
   }
 

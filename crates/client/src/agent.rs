@@ -36,6 +36,8 @@ struct Shared {
     tracker: OnceLock<Tracker>,
     /// Of the latest message under each of the application's idempotency keys.
     send_ids: Mutex<Cache<MessageId, Option<SendId>>>,
+    /// The latest messages without an idempotency key, whose ids no other message has.
+    unkeyed_ids: Mutex<Cache<MessageId, ()>>,
     replies: ReplyQueue,
 }
 
@@ -63,6 +65,7 @@ impl Agent {
             batcher: Batcher::start(client.clone(), info.name.clone()),
             tracker: OnceLock::new(),
             send_ids: Mutex::new(Cache::new(SEND_ID_CAPACITY)),
+            unkeyed_ids: Mutex::new(Cache::new(SEND_ID_CAPACITY)),
             replies: ReplyQueue::new(),
             client,
             info,
@@ -106,14 +109,16 @@ impl Agent {
 
     /// Sends a message and waits only until it is durable in the node's outbox.
     pub fn submit(&self, request: SendRequest) -> impl Future<Output = Result<MessageId>> + use<> {
-        let keyed_agent = request.idempotency_key.is_some().then(|| self.clone());
+        let (agent, has_key) = (self.clone(), request.idempotency_key.is_some());
         let submission = self.0.batcher.submit_item(Submission::Message(request), Duration::ZERO);
         async move {
             let SubmissionResult::Message(outcome) = submission.await? else {
                 return Err(build_result_error());
             };
-            if let Some(agent) = keyed_agent {
+            if has_key {
                 agent.record_keyed_send(&outcome);
+            } else {
+                lock_mutex(&agent.0.unkeyed_ids).insert(outcome.id, ());
             }
             Ok(outcome.id)
         }
@@ -127,6 +132,10 @@ impl Agent {
     /// As [`Self::wait_for_outcome`], for a message that was sent through [`Client`] or by another
     /// process. `send_id` is from the response to that send.
     pub async fn wait_for_send(&self, id: MessageId, send_id: Option<SendId>) -> Result<()> {
+        if lock_mutex(&self.0.unkeyed_ids).get(&id).is_none() {
+            // Another process may have used the idempotency key again since that ending.
+            self.forget_ending(Subject::Message(id));
+        }
         self.wait_for_end(Subject::from_message(id, send_id)).await
     }
 

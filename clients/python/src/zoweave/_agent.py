@@ -59,8 +59,7 @@ class AsyncAgent:
         # The node would refuse the whole query that the id shares with other calls.
         if not re.fullmatch("[0-9a-f]{32}", message_id := str(message_id).strip().lower()):
             raise ApiError("invalid_request", f"{message_id = } is not 32 hexadecimal digits")
-        tracker = self._sender.tracker
-        if error := await tracker.wait_for_end(tracker.build_message_subject(message_id)):
+        if error := await self._sender.tracker.wait_for_message(message_id):
             raise error
 
     async def cancel_message(self, message_id: str) -> bool:
@@ -153,8 +152,7 @@ class AsyncAgent:
             await self._sender.wait_until_empty()
 
     async def _report_failure(self, message_id: str, route: ReplyRoute) -> None:
-        tracker = self._sender.tracker
-        if error := await tracker.wait_for_end(tracker.build_message_subject(message_id)):
+        if error := await self._sender.tracker.wait_for_message(message_id):
             route.set_error(error)
 
     async def _get_recipient(self, address: str, message_id: str) -> str:

@@ -43,6 +43,8 @@ class Sender:
         message_id: str = outcome["id"]
         if "idempotency_key" in options:
             self.tracker.record_keyed_send(outcome)
+        else:
+            self.tracker.record_unkeyed_send(message_id)
         return message_id
 
     async def submit_reply(self, message: Message, payload: object) -> None:

@@ -29,6 +29,7 @@ class Tracker:
         self._has_unqueried = asyncio.Event()
         self._recent_endings: OrderedDict[Subject, BaseException | None] = OrderedDict()
         self._send_ids: OrderedDict[str, str | None] = OrderedDict()
+        self._unkeyed_ids: OrderedDict[str, None] = OrderedDict()
         self._is_closed = False
         self._background: asyncio.Task[None] | None = None
 
@@ -61,8 +62,16 @@ class Tracker:
     def get_send_id(self, message_id: str) -> str | None:
         return self._send_ids.get(message_id)
 
-    def build_message_subject(self, message_id: str) -> Subject:
-        return _build_subject(message_id, self.get_send_id(message_id))
+    def record_unkeyed_send(self, message_id: str) -> None:
+        self._unkeyed_ids[message_id] = None
+        if len(self._unkeyed_ids) > _SEND_ID_CAPACITY:
+            self._unkeyed_ids.popitem(last=False)
+
+    async def wait_for_message(self, message_id: str) -> BaseException | None:
+        if message_id not in self._unkeyed_ids:
+            # Another process may have used the idempotency key again since that ending.
+            self.forget_ending(("message", message_id))
+        return await self.wait_for_end(_build_subject(message_id, self.get_send_id(message_id)))
 
     async def fetch_task(self, task_id: str) -> JsonObject:
         try:
