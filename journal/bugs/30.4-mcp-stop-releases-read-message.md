@@ -1,6 +1,6 @@
 # 30.4 An MCP server's stop returns a read message to the inbox as new
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -18,18 +18,15 @@ skips these messages when it acknowledges its task's.
 
 ## Fix
 
-None was attempted. At a stop, reject such a message or return it with its attempt counted. A worker's `update_task` proves that
-it saw the request, and should acknowledge it.
+A stop rejects the message, like any other that was read and not acknowledged. No settlement returns a message with its attempt
+counted. An update of a task confirms that task's request, and so acknowledges it.
 
 ## Tests
 
-In `tests/regressions/test_question_binding.py`, expected to fail:
+In `tests/regressions/test_question_binding.py`:
 `test_next_run_does_not_repeat_a_request_that_the_model_has_started`, `test_next_run_does_not_return_a_read_message_as_new`.
 
 ## Cost
 
-None.
-
-## Remaining
-
-If a client cancels a finished `read_inbox` within 2 s and the server then stops, the next run gets its messages as new.
+If the client did discard the result and the server stops before the next read, the message is a dead letter, and a request's task
+fails as `rejected`.

@@ -33,7 +33,7 @@ def stop_server(server):
     server.process.wait(60)
 
 
-@pytest.mark.parametrize("is_cancelled", [expect_bug("30.4", True), False])
+@pytest.mark.parametrize("is_cancelled", [True, False])
 def test_next_run_does_not_repeat_a_request_that_the_model_has_started(cluster, is_cancelled):
     node, peer, address = start_pair(cluster)
     task = node.open_task("alice", address, "job")
@@ -48,7 +48,7 @@ def test_next_run_does_not_repeat_a_request_that_the_model_has_started(cluster, 
     assert_promise(not messages, messages)
 
 
-@pytest.mark.parametrize("is_cancelled", [expect_bug("30.4", True), False])
+@pytest.mark.parametrize("is_cancelled", [True, False])
 def test_next_run_does_not_return_a_read_message_as_new(cluster, is_cancelled):
     node, peer, address = start_pair(cluster)
     node.send_message("alice", address, "payment")

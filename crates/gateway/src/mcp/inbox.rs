@@ -15,7 +15,8 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use zoweave_client::types::{
-    AgentId, ApiError, ErrorCode, MessageId, Name, ReceivedMessage, Settlement, TaskId, TaskState,
+    AgentId, ApiError, ErrorCode, MessageId, Name, ReceivedMessage, SendId, Settlement, TaskId,
+    TaskState,
 };
 use zoweave_client::{Agent, Error, Result, generate_name, to_milliseconds};
 use zoweave_types::collections::Cache;
@@ -267,6 +268,15 @@ impl Inbox {
         }
     }
 
+    /// Records that the model has updated the task of the request `send_id`, and so has seen it.
+    pub fn confirm_request(&self, send_id: SendId) {
+        for held in &mut self.lock_messages().unacknowledged {
+            if held.claim.message.send_id == send_id {
+                held.visibility = Visibility::Confirmed;
+            }
+        }
+    }
+
     pub fn list_unacknowledged_handles(&self) -> Vec<String> {
         self.list_handles(|held| held.kind != Kind::ReadReply)
     }
@@ -300,14 +310,10 @@ impl Inbox {
     }
 
     /// Rejects what the model read and did not acknowledge, since it may have acted on that.
+    /// This includes the messages of a cancelled result, which the client may have kept.
     pub async fn close(&self) -> Result<()> {
         self.stop.cancel();
-        for HeldMessage { claim, kind, visibility, .. } in
-            self.lock_messages().unacknowledged.drain(..)
-        {
-            if visibility == Visibility::Cancelled {
-                continue;
-            }
+        for HeldMessage { claim, kind, .. } in self.lock_messages().unacknowledged.drain(..) {
             let is_read = kind == Kind::ReadReply;
             claim.settle(if is_read { Settlement::Acknowledge } else { Settlement::Reject });
         }

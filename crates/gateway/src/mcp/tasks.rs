@@ -126,6 +126,9 @@ impl McpServer {
         let send_id = request_send_id.map(|text| parse_argument("request_send_id", &text));
         let (request_send_id, attempt) =
             self.inbox.requests.resolve_request(id, send_id.transpose()?)?;
+        if let Some(send_id) = request_send_id {
+            self.inbox.confirm_request(send_id);
+        }
         let read_question = self.inbox.get_read_question(id);
         let reply_to = match question_handle {
             Some(handle) => {
