@@ -1,6 +1,6 @@
 # 30.1 The handle of a failed task returns the next task's result, or cancels that task
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -19,18 +19,14 @@ handle sends `request_send_id`, since the node never tells a requester that id.
 
 ## Fix
 
-None was attempted. Give each route its task's deadline and route only matching messages. Return the request's send id in
-`TaskInfo`, and pass it from every handle.
+A requester's route has its task's deadline. A message or a new route with a later deadline ends it with `task_ended`, after its
+buffered messages. So does a query that shows another `request_send_id`. The fix of 20.1 had already stopped the cancellation.
 
 ## Tests
 
-In `tests/regressions/test_reused_task_keys.py`, expected to fail: `test_handle_of_a_failed_task_returns_no_result_of_the_next`,
+In `tests/regressions/test_reused_task_keys.py`: `test_handle_of_a_failed_task_returns_no_result_of_the_next`,
 `test_handle_of_a_failed_task_does_not_cancel_the_next`.
 
 ## Cost
 
-None.
-
-## Remaining
-
-If a process uses a task's idempotency key again, the earlier task's handle reads the new task's messages and can cancel it.
+None. Only the Python library has a test of it.

@@ -50,7 +50,7 @@ def expect_bug(bug_id, *values):
     return pytest.param(*values, marks=pytest.mark.known_bug(bug_id))
 
 
-@pytest.mark.parametrize("second_key", [expect_bug("30.1", "job"), "other"])
+@pytest.mark.parametrize("second_key", ["job", "other"])
 def test_handle_of_a_failed_task_returns_no_result_of_the_next(cluster, second_key):
     _, peer, first, second = open_second_task(cluster, second_key)
     peer.update_task("bob", {"id": second.id}, "second result", state="completed")
@@ -61,7 +61,7 @@ def test_handle_of_a_failed_task_returns_no_result_of_the_next(cluster, second_k
     assert_promise(result is None, f"the failed task returned result={result!r}")
 
 
-@pytest.mark.parametrize("second_key", [expect_bug("30.1", "job"), "other"])
+@pytest.mark.parametrize("second_key", ["job", "other"])
 def test_handle_of_a_failed_task_does_not_cancel_the_next(cluster, second_key):
     node, _, first, second = open_second_task(cluster, second_key)
     with suppress(zoweave.ApiError):

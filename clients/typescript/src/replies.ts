@@ -115,7 +115,7 @@ export class ReplyQueue {
     const { id, deadline = 0, request_send_id, expired_count = 0, evicted_count = 0 } = fields;
     // An earlier deadline belongs to an earlier task with the same idempotency key.
     this.#router.settleTask(id, "acknowledge", ({ task }) => task!.deadline < deadline);
-    const route = this.#router.addRoute(id);
+    const route = this.#router.addRoute(id, fields.deadline);
     route.requestSendId = request_send_id;
     route.expiredCount = expired_count;
     route.unreportedCount = expired_count + evicted_count;

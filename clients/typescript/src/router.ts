@@ -49,10 +49,12 @@ export class Route {
   constructor(
     readonly router: Router,
     readonly taskId: string,
+    /** At a requester. A later deadline belongs to a later task with the same id. */
+    readonly deadline: number,
   ) {}
 
   addEntry(entry: Entry): void {
-    if (this.hasOverflowed) return;
+    if (this.hasOverflowed || this.failIfSuperseded(entry.message.task?.deadline ?? 0)) return;
     if (this.#byteCount + entry.size > MAX_BUFFERED_BYTES) {
       this.hasOverflowed = true;
       const cause = `the unread messages exceed ${MAX_BUFFERED_BYTES} bytes`;
@@ -61,6 +63,13 @@ export class Route {
     this.entries.push(entry);
     this.#byteCount += entry.size;
     this.wakeReaders();
+  }
+
+  /** Returns whether `deadline` is that of a later task with this route's id. */
+  failIfSuperseded(deadline: number): boolean {
+    if (deadline <= this.deadline) return false;
+    this.setError(new ApiError("task_ended", `a later task has the id ${this.taskId}`));
+    return true;
   }
 
   takeMessage(): Message {
@@ -121,8 +130,9 @@ export class Router {
   constructor(readonly consumer: Consumer) {}
 
   /** The route starts with the task's held messages. It lasts while the caller keeps it. */
-  addRoute(taskId: string): Route {
-    const route = new Route(this, taskId);
+  addRoute(taskId: string, deadline?: number): Route {
+    for (const earlier of this.listRoutes(taskId)) earlier.failIfSuperseded(deadline ?? 0);
+    const route = new Route(this, taskId, deadline ?? Infinity);
     const routes = this.#routes.get(taskId) ?? new Set();
     this.#routes.set(taskId, routes.add(new WeakRef(route)));
     this.#droppedRoutes.register(route, taskId);

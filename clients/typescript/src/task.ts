@@ -247,6 +247,10 @@ export class Task {
   /** Returns the question or the result that the node keeps, unless updates precede it. */
   async #queryMessage(maySkip: boolean): Promise<Message | undefined> {
     const task = await this.#sender.tracker.fetchTask(this.id);
+    const ownSendId = this.#origin.request?.sendId ?? this.#route.requestSendId;
+    if (ownSendId && task.request_send_id && task.request_send_id !== ownSendId) {
+      throw new ApiError("task_ended", `a later task has the id ${this.id}`);
+    }
     const newCount = (task.expired_count ?? 0) - this.#route.expiredCount;
     if (newCount > 0) {
       this.#route.expiredCount += newCount;

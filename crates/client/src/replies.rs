@@ -123,7 +123,7 @@ impl OpenCall {
         state.router.settle_task(task.id, Settlement::Acknowledge, |message| {
             message.task.is_some_and(|context| context.deadline < task.deadline)
         });
-        let mut route = state.router.add_route(task.id, task.request_send_id);
+        let mut route = state.router.add_route(task.id, task.request_send_id, Some(task.deadline));
         route.expired_count = task.expired_count;
         route.unreported_count = task.expired_count + task.evicted_count;
         state.handle_unrouted_messages(Subject::Task(task.id), 0);

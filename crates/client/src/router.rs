@@ -42,6 +42,8 @@ struct RouteSender {
     free_bytes: Arc<Semaphore>,
     /// Its messages are evicted on arrival, until it has read them all.
     is_lagging: bool,
+    /// At a requester. A later deadline belongs to a later task with the same id.
+    deadline: Option<Timestamp>,
 }
 
 /// The messages of a task that one handle has not read.
@@ -61,11 +63,21 @@ pub(crate) struct Route {
 
 impl Router {
     /// The route starts with the task's held messages.
-    pub fn add_route(&self, task_id: TaskId, request_send_id: Option<SendId>) -> Route {
+    pub fn add_route(
+        &self,
+        task_id: TaskId,
+        request_send_id: Option<SendId>,
+        deadline: Option<Timestamp>,
+    ) -> Route {
         let (sender, messages) = mpsc::unbounded_channel();
         let free_bytes = Arc::new(Semaphore::new(MAX_BUFFERED_BYTES));
-        let mut sender = RouteSender { messages: sender, free_bytes, is_lagging: false };
+        let mut sender = RouteSender { messages: sender, free_bytes, is_lagging: false, deadline };
         let mut state = lock_mutex(&self.0);
+        if let Some(deadline) = deadline {
+            for earlier in state.routes.get(&task_id).into_iter().flatten() {
+                earlier.fail_if_superseded(task_id, deadline);
+            }
+        }
         for delivery in state.held.get(&task_id).into_iter().flat_map(|(_, held)| held) {
             sender.add_message(&delivery.message);
         }
@@ -184,7 +196,18 @@ impl State {
 }
 
 impl RouteSender {
+    /// Ends the route after its buffered messages if `deadline` is that of a later task.
+    fn fail_if_superseded(&self, task_id: TaskId, deadline: Timestamp) {
+        if self.deadline.is_some_and(|own| own < deadline) && !self.free_bytes.is_closed() {
+            self.free_bytes.close();
+            let _ = self.messages.send(Err(build_superseded_error(task_id)));
+        }
+    }
+
     fn add_message(&mut self, message: &ReceivedMessage) {
+        if let Some(task) = message.task {
+            self.fail_if_superseded(task.id, task.deadline);
+        }
         self.is_lagging &= self.free_bytes.available_permits() < MAX_BUFFERED_BYTES;
         if self.free_bytes.is_closed() {
             return;
@@ -238,6 +261,10 @@ impl Drop for Route {
             routes.remove(&self.task_id);
         }
     }
+}
+
+pub(crate) fn build_superseded_error(task_id: TaskId) -> Error {
+    ApiError::new(ErrorCode::TaskEnded, format!("a later task has the id {task_id}")).into()
 }
 
 fn compute_size(message: &ReceivedMessage) -> usize {

@@ -236,7 +236,7 @@ impl Dispatcher {
             };
             let task = Task::new(
                 agent.clone(),
-                self.router.add_route(id, Some(delivery.message.send_id)),
+                self.router.add_route(id, Some(delivery.message.send_id), None),
                 origin,
             );
             self.tasks.insert(id, task.clone());

@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 use zoweave_types::collections::Cache;
 
-use crate::router::{Route, Router};
+use crate::router::{Route, Router, build_superseded_error};
 use crate::tracker::Subject;
 use crate::types::*;
 use crate::{Agent, Error, Result, lock_mutex, spawn_call};
@@ -407,6 +407,14 @@ impl Task {
             }
             result => result?,
         };
+        if self
+            .0
+            .request_send_id
+            .zip(task.info.request_send_id)
+            .is_some_and(|(own, stored)| own != stored)
+        {
+            return Err(build_superseded_error(id));
+        }
         if task.info.expired_count > reader.route.expired_count {
             reader.route.unreported_count += task.info.expired_count - reader.route.expired_count;
             reader.route.expired_count = task.info.expired_count;

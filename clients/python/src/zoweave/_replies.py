@@ -99,7 +99,7 @@ class ReplyQueue(Router):
             "acknowledge",
             lambda message: bool(message.task and message.task["deadline"] < task["deadline"]),
         )
-        route = self.add_route(task["id"])
+        route = self.add_route(task["id"], task["deadline"])
         route.request_send_id = task.get("request_send_id")
         route.expired_count = task.get("expired_count", 0)
         route.unreported_count = route.expired_count + task.get("evicted_count", 0)

@@ -33,6 +33,8 @@ class Route:
         self.router = router
         self.task_id = task_id
         self.request_send_id: str | None = None
+        self.deadline: int | None = None
+        """At a requester. A later deadline belongs to a later task with the same id."""
         self.messages: deque[tuple[Message, int]] = deque()
         self.error: BaseException | None = None
         """Raised once the buffer is empty."""
@@ -52,6 +54,8 @@ class Route:
         siblings.add(self)
 
     def add_message(self, message: Message, size: int) -> None:
+        if message.task and self.fail_if_superseded(message.task["deadline"]):
+            return None
         self.has_overflowed |= self._byte_count + size > _MAX_BUFFERED_BYTES
         if self.has_overflowed:
             cause = f"the unread messages exceed {_MAX_BUFFERED_BYTES} bytes"
@@ -59,6 +63,12 @@ class Route:
         self.messages.append((message, size))
         self._byte_count += size
         self.has_changed.set()
+
+    def fail_if_superseded(self, deadline: int) -> bool:
+        """Returns whether deadline is that of a later task with this route's id."""
+        if is_superseded := self.deadline is not None and self.deadline < deadline:
+            self.set_error(ApiError("task_ended", f"a later task has the id {self.task_id}"))
+        return is_superseded
 
     def take_message(self) -> Message:
         message, size = self.messages.popleft()
@@ -94,9 +104,12 @@ class Router:
         self._held: dict[str, dict[str, tuple[Message, int]]] = {}
         self._held_count = self._held_bytes = 0
 
-    def add_route(self, task_id: str) -> Route:
+    def add_route(self, task_id: str, deadline: int | None = None) -> Route:
         """The route starts with the task's held messages. It lasts while the caller keeps it."""
+        for earlier in self._routes.get(task_id, ()):
+            earlier.fail_if_superseded(deadline or 0)
         route = Route(self, task_id, self._routes.setdefault(task_id, WeakSet()))
+        route.deadline = deadline
         for message, size in self._held.get(task_id, {}).values():
             route.add_message(message, size)
         return route

@@ -139,6 +139,9 @@ class AsyncTask:
     async def _query_message(self, may_skip: bool) -> Message | None:
         """Returns the question or the result that the node keeps, unless updates precede it."""
         task = await self._sender.tracker.fetch_task(self.id)
+        own_send_id = self._route.request_send_id
+        if own_send_id and task.get("request_send_id") not in (None, own_send_id):
+            raise ApiError("task_ended", f"a later task has the id {self.id}")
         if (new_count := task.get("expired_count", 0) - self._route.expired_count) > 0:
             self._route.expired_count += new_count
             self._route.unreported_count += new_count
