@@ -1,6 +1,6 @@
 # 30.11 A canceled task runs because the owner of an earlier task with its id takes the cancellation
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -19,17 +19,13 @@ its sender behind the claim of the first. Its cancellation arrives, is claimed f
 
 ## Fix
 
-None was attempted. Give an owner only the updates whose `request_send_id` is that of the stored task, and leave the others in
-their stream.
+An owner takes an update out of its stream only if it belongs to the stored task. The others wait for their turn, which follows
+their request.
 
 ## Tests
 
-In `tests/regressions/test_reused_task_keys.py`, expected to fail: `test_canceled_task_does_not_start_after_a_late_handler`.
+In `tests/regressions/test_reused_task_keys.py`: `test_canceled_task_does_not_start_after_a_late_handler`.
 
 ## Cost
 
-None.
-
-## Remaining
-
-A canceled task starts if a handler of an earlier task with its idempotency key was still running at the cancellation.
+One more lookup for each update that an owner takes.

@@ -109,7 +109,7 @@ def test_library_awaits_the_message_that_another_process_submitted(cluster, seco
     assert_promise(not is_delivered, f"the node reports {node.get_outcome(message)}")
 
 
-@pytest.mark.parametrize("second_key", [expect_bug("30.11", "job"), "other"])
+@pytest.mark.parametrize("second_key", ["job", "other"])
 def test_canceled_task_does_not_start_after_a_late_handler(cluster, second_key):
     node, peer, address = start_pair(cluster, clock_offset_file="clock-offset")
     started_texts, may_return = [], threading.Event()

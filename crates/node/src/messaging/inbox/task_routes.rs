@@ -16,6 +16,7 @@ use zoweave_runtime::Store;
 use super::Inbox;
 use super::claims::try_charge_claim;
 use super::tables::{InboxKey, InboxMessage, Lease, State, TASK_OWNERS, TaskOwner, TaskStream};
+use super::task_effects::belongs_to_other_task;
 use crate::messaging::services::Services;
 use crate::messaging::tasks::{record_attempt, record_request_end};
 
@@ -347,15 +348,18 @@ impl Inbox {
             && (consumer.claims.len() < max_in_flight + MAX_BATCH_ITEMS
                 || (role == Some(TaskRole::Worker)
                     && self.task_routes.iter_claimed(stream).count() < MAX_BATCH_ITEMS));
-        let (key, status) = self.task_routes.iter_unclaimed(stream).next()?;
-        let is_allowed = match status {
-            UpdateStatus::AwaitingOwner => is_exempt || consumer.has_demand_for(key.agent),
+        let is_allowed = |status| match status {
+            UpdateStatus::AwaitingOwner => is_exempt || consumer.has_demand_for(stream.agent),
             _ => is_exempt && may_overtake,
         };
-        if !(is_allowed && services.is_attached(key.agent)) {
-            return None;
-        }
-        let message = self.get_unfinished(services.store(), key)?;
+        let (key, message) = (self.task_routes.iter_unclaimed(stream))
+            .take_while(|(_, status)| is_allowed(*status) && services.is_attached(stream.agent))
+            .map_while(|(key, _)| Some((key, self.get_unfinished(services.store(), key)?)))
+            // The update of a later task with this id must not overtake that task's request.
+            .find(|(key, message)| {
+                matches!(message.state, State::AwaitingOwner { .. })
+                    || !belongs_to_other_task(services, *key, message)
+            })?;
         let is_claimable = match message.state {
             // A worker's cancellation must not end the task before its earlier updates arrive.
             _ if message.ordinal.is_none() && role == Some(TaskRole::Requester) => false,
