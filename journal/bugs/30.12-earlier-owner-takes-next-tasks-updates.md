@@ -1,6 +1,6 @@
 # 30.12 The process that resumed an earlier task takes the updates of the next task with its id
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -17,17 +17,14 @@ An ended task keeps its owner while that holds one of its updates, and opening a
 
 ## Fix
 
-None was attempted. Release the ownership of an id whenever a task with it opens, on both sides.
+The node releases the ownership of an id when a task with it opens: at the requester in the step of the call, and at the worker at
+the request's first claim.
 
 ## Tests
 
-In `tests/regressions/test_reused_task_keys.py`, expected to fail:
+In `tests/regressions/test_reused_task_keys.py`:
 `test_owner_of_the_earlier_task_does_not_get_the_next_tasks_question`.
 
 ## Cost
 
-None.
-
-## Remaining
-
-A process that resumed a task and left an update unread gets the updates of the next task with the same idempotency key.
+None. Only the requester's side has a test.

@@ -134,7 +134,7 @@ def test_canceled_task_does_not_start_after_a_late_handler(cluster, second_key):
     assert_promise(started_texts == ["first"], peer.get_task("bob", second))
 
 
-@pytest.mark.parametrize("second_key", [expect_bug("30.12", "job"), "other"])
+@pytest.mark.parametrize("second_key", ["job", "other"])
 def test_owner_of_the_earlier_task_does_not_get_the_next_tasks_question(cluster, second_key):
     node, peer, address = start_pair(cluster, clock_offset_file="clock-offset")
     first = node.open_task("alice", address, "first", 10_000, idempotency_key="job")

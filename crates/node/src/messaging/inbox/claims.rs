@@ -205,8 +205,14 @@ impl Inbox {
         let Poll::Ready(reply_queue) = self.prepare_request(services, key, &message) else {
             return self.postpone_claim(services, key, &mut message);
         };
+        let new_request =
+            message.copy.task.filter(|part| !part.is_update() && message.task_context.is_none());
         if let Err(reason) = self.apply_claimed_message(services, key, &mut message, reply_queue) {
             return self.fail_message(services, key, message, reason);
+        }
+        if let Some(part) = new_request {
+            // An earlier task with this id can still have an owner.
+            self.release_task(services, key.to_task_stream(part));
         }
         let lease = self.consumers.get(name).expect("the consumer is being served").lease;
         let state = State::Claimed { consumer: name.clone(), lease };

@@ -281,7 +281,7 @@ impl Inbox {
     }
 
     /// Lets any consumer claim the task's updates.
-    pub(super) fn release_task(&mut self, services: &mut Services, stream: TaskStream) {
+    pub fn release_task(&mut self, services: &mut Services, stream: TaskStream) {
         let Some(owner) = self.task_routes.owners.swap_remove(&stream) else { return };
         if let Some(owner) = owner {
             self.consumers.remove_task(&owner.consumer, stream);

@@ -134,6 +134,10 @@ impl TaskCommands {
             let details = inbox.describe_task(services, key, task);
             services.context.io.reply(request, details.into());
         };
+        // An earlier task with the id of a new one can still have an owner.
+        for (key, peer) in std::mem::take(&mut services.tasks.opened) {
+            inbox.release_task(services, TaskStream::new(key, peer));
+        }
         for (key, task) in services.tasks.take_ended_tasks() {
             inbox.release_ended_task(services, TaskStream::new(key, task.peer));
             for request in self.waiters.list_requests(&key) {
@@ -228,6 +232,7 @@ pub(super) fn open_task(
         run_time_deadline: Some(services.expiry_time().run_time + timeout),
     };
     services.tasks.open_task(services.context, (agent, id), task);
+    services.tasks.opened.push(((agent, id), peer));
     // The first call may have opened this task before the restore, and then the worker has ended it.
     if request.retry
         && outbox.may_have_lost_sends(services, agent, true)

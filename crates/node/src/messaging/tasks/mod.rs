@@ -146,6 +146,8 @@ pub(super) struct Tasks {
     last_flush: Now,
     /// The tasks that have ended in this step.
     ended: Vec<(TaskKey, Task)>,
+    /// The tasks that a requester has opened in this step, with their peers.
+    opened: Vec<(TaskKey, AgentId)>,
     changed_agents: HashSet<AgentId>,
 }
 
@@ -161,6 +163,7 @@ impl Tasks {
             expiry: ExpiryIndex::load(store, &EXPIRY, MIN_KEY).with_urgency(),
             last_flush: Now::default(),
             ended: Vec::new(),
+            opened: Vec::new(),
             confirmations: Default::default(),
             changed_agents: HashSet::default(),
         }
