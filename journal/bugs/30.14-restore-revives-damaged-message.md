@@ -1,6 +1,6 @@
 # 30.14 A restore makes a dead letter of a message that failed as damaged and unprocessed
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -18,17 +18,13 @@ therefore does not find the logged failure.
 
 ## Fix
 
-None was attempted. Add `PayloadDamaged` to that list.
+`UNPROCESSED_REASONS` has `PayloadDamaged`.
 
 ## Tests
 
-In `tests/regressions/test_unprocessed_outcomes.py`, expected to fail:
+In `tests/regressions/test_unprocessed_outcomes.py`:
 `test_restore_makes_no_dead_letter_of_an_unprocessed_message`.
 
 ## Cost
 
 None.
-
-## Remaining
-
-After its recipient's restore, a message that failed as `payload_damaged` and unprocessed is a dead letter that can be retried.

@@ -4,7 +4,6 @@ import pytest
 
 from harness.checks import assert_promise, wait_until
 from test_client_commands import start_pair
-from test_reused_task_keys import expect_bug
 from test_stored_payloads import PAYLOAD, find_segment
 
 
@@ -17,7 +16,7 @@ def damage_payload(node):
     node.start().wait_until_ready()
 
 
-@pytest.mark.parametrize("reason", [expect_bug("30.14", "payload_damaged"), "expired"])
+@pytest.mark.parametrize("reason", ["payload_damaged", "expired"])
 def test_restore_makes_no_dead_letter_of_an_unprocessed_message(cluster, reason):
     node, peer, address = start_pair(cluster)
     message = node.send_message(

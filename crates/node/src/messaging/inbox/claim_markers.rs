@@ -19,10 +19,11 @@ use crate::messaging::transport::Receipt;
 const MAX_RELEASE_COUNT: u8 = 8;
 
 /// The reasons for which the inbox fails a message that no consumer has seen.
-const UNPROCESSED_REASONS: [FailureReason; 6] = [
+const UNPROCESSED_REASONS: [FailureReason; 7] = [
     FailureReason::Blocked,
     FailureReason::Expired,
     FailureReason::NoConsumer,
+    FailureReason::PayloadDamaged,
     FailureReason::PeerRestored,
     FailureReason::Rejected,
     FailureReason::TaskEnded,
