@@ -1,6 +1,6 @@
 # 30.8 A resumed requester answers a question again, and the worker takes that for its next question
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -19,17 +19,15 @@ not return the question's id.
 
 ## Fix
 
-None was attempted. In the worker's handle, defer input whose `reply_to` names an answered question while a later question awaits
-its answer. Or let the node finish or mark an unclaimed question when it is answered.
+A worker's handle remembers its answered questions. While it awaits an answer, it defers input whose `reply_to` names one of them,
+and the input that follows, as after a skipped answer.
 
 ## Tests
 
-In `tests/regressions/test_question_binding.py`, expected to fail: `test_resumed_requester_does_not_answer_a_question_twice`.
+In `tests/regressions/test_question_binding.py`: `test_resumed_requester_does_not_answer_a_question_twice`.
+In `clients/conformance/test_task_updates.py`: `test_second_answer_to_a_question_does_not_answer_the_next`.
 
 ## Cost
 
-None.
-
-## Remaining
-
-If a question is answered without being received, a resumed handle answers it again, and the worker takes that for its next question.
+The resumed handle still yields the answered question, and the handler gets the second answer as further input once it awaits none.
+A worker without a library must compare `reply_to` itself.

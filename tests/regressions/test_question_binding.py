@@ -120,7 +120,7 @@ def get_question_text(node, task):
     return node.get_task("alice", task).get("question", {}).get("payload", {}).get("text")
 
 
-@pytest.mark.parametrize("is_answered_by_command", [expect_bug("30.8", True), False])
+@pytest.mark.parametrize("is_answered_by_command", [True, False])
 def test_resumed_requester_does_not_answer_a_question_twice(cluster, is_answered_by_command):
     node, task = start_interview(cluster)
     wait_until(lambda: get_question_text(node, task) == "first", "the first question")

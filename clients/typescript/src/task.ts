@@ -44,7 +44,8 @@ export class Task {
   readonly #askedIds = new Set<string>();
   /** The size of `#askedIds` when this side last read an answer. */
   #answeredCount = 0;
-  /** Whether the last answer that arrived was to an earlier attempt. */
+  readonly #answeredIds = new Set<string>();
+  /** Whether the last answer that arrived was to an earlier attempt or an answered question. */
   #hasSkippedAnswer: boolean;
   /** The input that followed a skipped answer. It waits while this attempt awaits an answer. */
   readonly #deferredInputs: Message[] = [];
@@ -223,7 +224,9 @@ export class Task {
     }
     const isForeign = hasAsked && replyTo && !this.#askedIds.has(replyTo);
     const isSkipped = Boolean(request?.redelivered && isForeign);
-    if (replyTo) {
+    const isRepeatedAnswer = this.#answeredIds.has(replyTo ?? "") && this.#isAwaitingAnswer();
+    this.#hasSkippedAnswer ||= isRepeatedAnswer;
+    if (replyTo && !isRepeatedAnswer) {
       this.#hasSkippedAnswer = isSkipped;
       // A skipped answer stays claimed, and is released with the unread input.
       if (isSkipped) {
@@ -231,6 +234,7 @@ export class Task {
         return undefined;
       }
       this.#answeredCount = this.#askedIds.size;
+      if (this.#askedIds.has(replyTo)) this.#answeredIds.add(replyTo);
     } else if (this.#hasSkippedAnswer && this.#isAwaitingAnswer() && !message.task?.state) {
       if (this.#deferredInputs.length < MAX_DEFERRED_COUNT) this.#deferredInputs.push(message);
       else this.#route.keepClaim(message, "reject");

@@ -78,7 +78,8 @@ struct Questions {
     asked_ids: HashSet<MessageId>,
     /// The length of `asked_ids` when this side last read an answer.
     answered_count: usize,
-    /// Whether the last answer that arrived was to an earlier attempt.
+    answered_ids: HashSet<MessageId>,
+    /// Whether the last answer that arrived was to an earlier attempt or an answered question.
     has_skipped_answer: bool,
     /// The input that followed a skipped answer. It waits while this attempt awaits an answer.
     deferred_inputs: VecDeque<ReceivedMessage>,
@@ -364,10 +365,16 @@ impl Task {
         let is_accepted = !matches!(self.0.origin, Origin::Worker { is_redelivered: true, .. })
             || asked_ids.is_empty()
             || message.reply_to.is_none_or(|id| asked_ids.contains(&id));
-        if message.reply_to.is_some() {
+        let is_repeated_answer = questions.is_awaiting_answer()
+            && message.reply_to.is_some_and(|id| questions.answered_ids.contains(&id));
+        questions.has_skipped_answer |= is_repeated_answer;
+        if let Some(question_id) = message.reply_to.filter(|_| !is_repeated_answer) {
             questions.has_skipped_answer = !is_accepted;
             if is_accepted {
                 questions.answered_count = questions.asked_ids.len();
+            }
+            if questions.asked_ids.contains(&question_id) {
+                questions.answered_ids.insert(question_id);
             }
         } else if questions.has_skipped_answer
             && questions.is_awaiting_answer()

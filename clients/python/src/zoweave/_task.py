@@ -216,7 +216,8 @@ class WorkerTask(AsyncTask):
         self._asked_ids: set[str] = set()
         # The length of _asked_ids when this side last read an answer.
         self._answered_count = 0
-        # Whether the last answer that arrived was to an earlier attempt.
+        self._answered_ids: set[str] = set()
+        # Whether the last answer that arrived was to an earlier attempt or an answered question.
         self._has_skipped_answer = request.has_earlier_answer
         # The input that followed a skipped answer. It waits while this attempt awaits an answer.
         self._deferred_inputs: list[Message] = []
@@ -261,7 +262,11 @@ class WorkerTask(AsyncTask):
             # An answer can overtake the response that tells the question's id.
             await route.has_changed.wait()
             return None
-        message = self._deferred_inputs.pop(0) if self._has_due_input() else route.take_message()
+        if self._has_due_input():
+            message = self._deferred_inputs.pop(0)
+            route.router.settle_message(self.id, message, "acknowledge")
+            return message
+        message = route.take_message()
         if route.router.consumer.redelivers and not (self._asked_ids or message.reply_to):
             self._retained_ids.add(message.id)
             route.keep_claim(message, "evict")
@@ -269,13 +274,17 @@ class WorkerTask(AsyncTask):
         is_foreign = (
             self._asked_ids and message.reply_to and message.reply_to not in self._asked_ids
         )
-        if message.reply_to:
+        is_repeated_answer = message.reply_to in self._answered_ids and self._is_awaiting_answer()
+        self._has_skipped_answer |= is_repeated_answer
+        if message.reply_to and not is_repeated_answer:
             self._has_skipped_answer = bool(self._is_redelivered and is_foreign)
             if self._has_skipped_answer:
                 # It stays claimed, and is released with the unread input.
                 route.keep_claim(message, "reject")
                 return None
             self._answered_count = len(self._asked_ids)
+            if message.reply_to in self._asked_ids:
+                self._answered_ids.add(message.reply_to)
         elif self._has_skipped_answer and self._is_awaiting_answer() and not message.task_state:
             if len(self._deferred_inputs) < _MAX_DEFERRED_COUNT:
                 self._deferred_inputs.append(message)
