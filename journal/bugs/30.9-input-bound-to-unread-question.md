@@ -1,6 +1,6 @@
 # 30.9 Input from a handle that has read no question is skipped after a redelivery
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -17,17 +17,14 @@ A handle sets `is_follow_up` only once it has read a question, so the node binds
 
 ## Fix
 
-None was attempted. Let a handle from `open_task` set `is_follow_up` whenever it has no read, unanswered question.
+A handle from `open_task` sets `is_follow_up` unless it has read a question that it has not answered. A resumed handle leaves the
+choice to the node until it reads a question, since an earlier process may have read one.
 
 ## Tests
 
-In `tests/regressions/test_question_binding.py`, expected to fail:
+In `tests/regressions/test_question_binding.py`:
 `test_input_that_precedes_any_read_question_reaches_the_next_attempt`.
 
 ## Cost
 
-None.
-
-## Remaining
-
-Input that crosses a task's first question counts as its answer, so a redelivered attempt skips it.
+A program that learns a question by other means than its handle must pass `reply_to`. Only the Python library has a test of it.

@@ -137,7 +137,7 @@ def test_resumed_requester_does_not_answer_a_question_twice(cluster, is_answered
     assert_promise(result == "answer to first,answer to second", result)
 
 
-@pytest.mark.parametrize("is_question_pending", [expect_bug("30.9", True), False])
+@pytest.mark.parametrize("is_question_pending", [True, False])
 def test_input_that_precedes_any_read_question_reaches_the_next_attempt(
     cluster, is_question_pending
 ):

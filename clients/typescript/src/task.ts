@@ -89,11 +89,13 @@ export class Task {
     state?: TaskState,
     options: Pick<SendOptions, "headers" | "replyTo"> = {},
   ): Promise<void> {
+    // Only a resumed handle can answer a question that an earlier handle has read.
+    const knowsReadQuestions = this.#hasReadQuestion || !this.#origin.isResumed;
     const request = {
       state,
       payload: encodePayload(payload),
       reply_to: options.replyTo ?? this.#questionId,
-      is_follow_up: this.#hasReadQuestion && !(options.replyTo ?? this.#questionId),
+      is_follow_up: knowsReadQuestions && !(options.replyTo ?? this.#questionId),
     };
     const isAnswer = request.reply_to === this.#questionId;
     if (isAnswer) this.#questionId = undefined;

@@ -145,8 +145,10 @@ impl Task {
         let answered_id = (lock_mutex(&self.0.questions).last_read_id)
             .take_if(|id| request.reply_to.is_none_or(|reply_to| reply_to == *id));
         request.reply_to = request.reply_to.or(answered_id);
-        request.is_follow_up |=
-            request.reply_to.is_none() && lock_mutex(&self.0.questions).has_read_question;
+        // Only a resumed handle can answer a question that an earlier handle has read.
+        let knows_read_questions = lock_mutex(&self.0.questions).has_read_question
+            || !matches!(self.0.origin, Origin::Resumed { .. });
+        request.is_follow_up |= request.reply_to.is_none() && knows_read_questions;
         request.request_send_id = self.0.request_send_id;
         let retry_timeout = match self.0.origin {
             Origin::Worker { deadline, attempt, .. } => {

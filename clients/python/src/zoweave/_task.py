@@ -58,7 +58,8 @@ class AsyncTask:
             answered_id, self._question_id = self._question_id, None
         if question_id := reply_to or answered_id:
             request["reply_to"] = question_id
-        elif self._has_read_question:
+        elif self._has_read_question or not self._is_resumed:
+            # Only a resumed handle can answer a question that an earlier handle has read.
             request["is_follow_up"] = True
         try:
             await self._submit_update(request, headers or {})
