@@ -1,6 +1,6 @@
 # 30.7 The reply of a `send_request` is lost if its cancellation takes 1 to 2 s
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -16,17 +16,13 @@ A reply is acknowledged after `CANCELLATION_DELAY`, which is 1 s, while `MAX_CRO
 
 ## Fix
 
-None was attempted. Use one constant.
+Both use `MAX_CROSSING_DELAY`.
 
 ## Tests
 
-In `tests/regressions/test_question_binding.py`, expected to fail:
+In `tests/regressions/test_question_binding.py`:
 `test_reply_of_a_request_that_is_cancelled_within_two_seconds_is_repeated`.
 
 ## Cost
 
-None.
-
-## Remaining
-
-The reply of an MCP `send_request` is not repeated if the cancellation follows its result by 1 to 2 s.
+A reply is `delivered` 1 s later.

@@ -93,7 +93,7 @@ def test_repeated_update_leaves_the_next_question_to_be_answered(cluster, is_rep
     assert_promise(answer.get("reply_to") == second_id, evidence)
 
 
-@pytest.mark.parametrize("delay", [expect_bug("30.7", 1.4), 0])
+@pytest.mark.parametrize("delay", [1.4, 0])
 def test_reply_of_a_request_that_is_cancelled_within_two_seconds_is_repeated(cluster, delay):
     node, peer, address = start_pair(cluster)
     own_address = node.get_agent("alice")["address"]

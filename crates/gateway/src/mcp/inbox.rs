@@ -39,8 +39,6 @@ const MAX_CALL_DURATION: Duration = Duration::from_secs(MAX_WAIT_SECONDS as u64)
 const LATE_REPLY_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a read waits for a listed reply, which another server may have taken.
 const LATE_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long a reply's acknowledgement waits for a cancellation that has crossed the call's result.
-const CANCELLATION_DELAY: Duration = Duration::from_secs(1);
 /// A later cancellation has not crossed its call's result: clients also cancel finished calls.
 const MAX_CROSSING_DELAY: Duration = Duration::from_secs(2);
 /// How long a running node may take to answer a query.
@@ -98,7 +96,7 @@ enum Kind {
     InboxMessage,
     /// The result of `send_request`, until its last part is read.
     PartlyReadReply,
-    /// It is acknowledged after [`CANCELLATION_DELAY`].
+    /// It is acknowledged after [`MAX_CROSSING_DELAY`].
     ReadReply,
 }
 
@@ -227,7 +225,7 @@ impl Inbox {
             held.kind = Kind::ReadReply;
             let inbox = self.clone();
             tokio::spawn(async move {
-                tokio::time::sleep(CANCELLATION_DELAY).await;
+                tokio::time::sleep(MAX_CROSSING_DELAY).await;
                 inbox.acknowledge_matches(|held| {
                     held.handle == handle && held.kind == Kind::ReadReply
                 });
