@@ -1,6 +1,6 @@
 # 30.6 A repeated `update_task` marks the next question as answered
 
-State: open
+State: partly fixed
 
 ## Found by
 
@@ -17,16 +17,18 @@ The server chooses `reply_to` anew for a repetition and records that question as
 
 ## Fix
 
-None was attempted. Remember each key's `reply_to` from its first call, and use it for repetitions.
+The server remembers the question and the messages of each update's first call, by its task, key and content. A repetition uses
+those. A call that was certainly not applied leaves no record.
 
 ## Tests
 
-In `tests/regressions/test_question_binding.py`, expected to fail: `test_repeated_update_leaves_the_next_question_to_be_answered`.
+In `tests/regressions/test_question_binding.py`: `test_repeated_update_leaves_the_next_question_to_be_answered`.
 
 ## Cost
 
-None.
+The server keeps up to 4,096 records, in memory.
 
 ## Remaining
 
-If an MCP update is repeated after the next question was read, the answer to that question leaves it open.
+If a model repeats an update of an earlier run of the MCP server after it has read the task's next question, that question counts as
+answered for this run, so its real answer needs `question_handle`.

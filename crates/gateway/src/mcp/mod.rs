@@ -12,6 +12,7 @@ mod rate_limit;
 mod requests;
 mod tasks;
 mod tool;
+mod updates;
 
 use std::num::NonZeroUsize;
 use std::pin::Pin;
@@ -34,6 +35,7 @@ use zoweave_client::Agent;
 use self::inbox::Inbox;
 use self::rate_limit::CallLimiter;
 use self::tool::ToolError;
+use self::updates::KnownUpdates;
 
 const INSTRUCTIONS: &str = "\
 These tools exchange sealed messages and tasks with other agents, called peers. You act as one \
@@ -56,6 +58,7 @@ pub enum McpError {
 struct McpServer {
     agent: Agent,
     inbox: Arc<Inbox>,
+    updates: KnownUpdates,
     call_limiter: Mutex<CallLimiter>,
     tools: ToolRouter<Self>,
 }
@@ -86,6 +89,7 @@ pub async fn serve_stdio(
     let server = McpServer {
         agent: agent.clone(),
         inbox: inbox.clone(),
+        updates: KnownUpdates::default(),
         call_limiter: Mutex::new(CallLimiter::new(calls_per_minute)),
         tools: McpServer::list_peer_tools()
             + McpServer::list_message_tools()

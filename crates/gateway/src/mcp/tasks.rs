@@ -8,12 +8,15 @@ use rmcp::{tool, tool_router};
 use serde::Deserialize;
 use serde_json::json;
 use zoweave_client::generate_name;
-use zoweave_client::types::{ApiError, ErrorCode, OpenTaskRequest, TaskState, UpdateTaskRequest};
+use zoweave_client::types::{
+    ApiError, ErrorCode, OpenTaskRequest, SendId, TaskId, TaskState, UpdateTaskRequest,
+};
 
 use super::McpServer;
 use super::tool::{
     CallContext, ToolResult, build_result, extract_trace_context, parse_argument, parse_payload,
 };
+use super::updates::UpdateBinding;
 
 const MAX_LISTED_TASK_COUNT: usize = 100;
 /// How long an update waits for a running node, which needs its hub to confirm the update.
@@ -65,6 +68,33 @@ struct GetArguments {
 }
 
 impl McpServer {
+    /// Determines the question that a new update answers, and the messages that it acknowledges.
+    fn bind_update(
+        &self,
+        id: TaskId,
+        request_send_id: Option<SendId>,
+        question_handle: Option<String>,
+    ) -> ToolResult<UpdateBinding> {
+        let read_question = self.inbox.get_read_question(id);
+        let reply_to = match question_handle {
+            Some(handle) => {
+                let question = self.inbox.get_message(&handle)?;
+                if question.task.is_none_or(|task| task.id != id) {
+                    let message =
+                        format!("question_handle {handle:?} does not belong to task {id}");
+                    return Err(ApiError::invalid_request(message).into());
+                }
+                self.inbox.confirm_handle(&handle);
+                Some(question.id)
+            }
+            None => read_question.flatten(),
+        };
+        let is_follow_up = reply_to.is_none() && read_question.is_some();
+        // A parallel read may return messages that this update does not answer.
+        let handles = self.inbox.list_task_handles(id);
+        Ok(UpdateBinding { request_send_id, reply_to, is_follow_up, handles })
+    }
+
     /// While the node is down, an update is repeated for as long as any other send.
     async fn wait_for_update_timeout(&self, idempotency_key: &str) -> ApiError {
         loop {
@@ -121,7 +151,11 @@ impl McpServer {
             request_send_id,
             idempotency_key,
         } = arguments;
-        let (id, payload) = (parse_argument("task_id", &task_id)?, parse_payload(text, is_json)?);
+        let id = parse_argument("task_id", &task_id)?;
+        let retry = idempotency_key.is_some();
+        let key = idempotency_key.unwrap_or_else(|| generate_name().to_string());
+        let hash = self.updates.hash_update((id, &key, state, &text, is_json, &question_handle));
+        let payload = parse_payload(text, is_json)?;
         let headers = extract_trace_context(&context);
         let send_id = request_send_id.map(|text| parse_argument("request_send_id", &text));
         let (request_send_id, attempt) =
@@ -129,44 +163,39 @@ impl McpServer {
         if let Some(send_id) = request_send_id {
             self.inbox.confirm_request(send_id);
         }
-        let read_question = self.inbox.get_read_question(id);
-        let reply_to = match question_handle {
-            Some(handle) => {
-                let question = self.inbox.get_message(&handle)?;
-                if question.task.is_none_or(|task| task.id != id) {
-                    let message =
-                        format!("question_handle {handle:?} does not belong to task {id}");
-                    return Err(ApiError::invalid_request(message).into());
-                }
-                self.inbox.confirm_handle(&handle);
-                Some(question.id)
-            }
-            None => read_question.flatten(),
+        let earlier_binding = self.updates.find_binding(hash, request_send_id);
+        let binding = match earlier_binding.clone() {
+            Some(binding) => binding,
+            None => self.bind_update(id, request_send_id, question_handle)?,
         };
-        let retry = idempotency_key.is_some();
-        let key = idempotency_key.unwrap_or_else(|| generate_name().to_string());
+        self.updates.set_binding(hash, Some(binding.clone()));
         let request = UpdateTaskRequest {
             state,
             payload,
             headers,
-            reply_to,
+            reply_to: binding.reply_to,
             request_send_id,
             attempt,
-            is_follow_up: reply_to.is_none() && read_question.is_some(),
+            is_follow_up: binding.is_follow_up,
             idempotency_key: Some(key.clone()),
             retry,
             ..UpdateTaskRequest::default()
         };
-        // A parallel read may return messages that this update does not answer.
-        let handles = self.inbox.list_task_handles(id);
-        let change = tokio::select! {
+        let result = tokio::select! {
             biased;
-            change = self.agent.submit_task_update(id, request) => change?,
+            change = self.agent.submit_task_update(id, request) => change,
             error = self.wait_for_update_timeout(&key) => return Err(error.into()),
         };
+        let change = result.inspect_err(|error| {
+            if !error.may_have_been_applied() {
+                self.updates.set_binding(hash, earlier_binding);
+            }
+        })?;
         self.inbox.requests.record_change(&change.task);
-        self.inbox.record_answer(id, reply_to);
-        self.inbox.acknowledge_messages(&handles);
+        self.inbox.record_answer(id, binding.reply_to);
+        self.inbox.acknowledge_messages(&binding.handles);
+        let request_send_id = request_send_id.or(change.task.request_send_id);
+        self.updates.set_binding(hash, Some(UpdateBinding { request_send_id, ..binding }));
         build_result(json!(change.task))
     }
 
