@@ -1,6 +1,6 @@
 # 30.5 The model's answer goes to a question in a discarded result
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -17,18 +17,14 @@ that next question.
 
 ## Fix
 
-None was attempted. While the last question's result is cancelled, refuse an update without `question_handle`, since the server
-cannot tell which question the model saw.
+While the result with the last question counts as cancelled, an answer without `question_handle` is refused. The next read repeats
+the question. A task's cancellation is not refused.
 
 ## Tests
 
-In `tests/regressions/test_question_binding.py`, expected to fail:
+In `tests/regressions/test_question_binding.py`:
 `test_model_does_not_answer_the_question_of_a_discarded_result`.
 
 ## Cost
 
-None.
-
-## Remaining
-
-An MCP answer goes to a question that the model never saw if a cancellation crossed the result with that question.
+A model whose client cancels finished calls sometimes needs a second call.

@@ -60,7 +60,7 @@ def test_next_run_does_not_return_a_read_message_as_new(cluster, is_cancelled):
     assert_promise(all(message.get("redelivered") for message in messages), messages)
 
 
-@pytest.mark.parametrize("has_cancelled_read", [expect_bug("30.5", True), False])
+@pytest.mark.parametrize("has_cancelled_read", [True, False])
 def test_model_does_not_answer_the_question_of_a_discarded_result(cluster, has_cancelled_read):
     node, peer, task = start_task(cluster)
     server = Server(spawn_command(node, "mcp", "alice"))

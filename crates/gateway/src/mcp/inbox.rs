@@ -176,6 +176,14 @@ impl Inbox {
         self.lock_messages().read_questions.get(&task_id).copied()
     }
 
+    /// Whether the client may have discarded the result with the last question of the task.
+    pub fn is_read_question_uncertain(&self, task_id: TaskId) -> bool {
+        let question_id = self.get_read_question(task_id).flatten();
+        self.lock_messages().unacknowledged.iter().any(|held| {
+            held.visibility == Visibility::Cancelled && Some(held.claim.message.id) == question_id
+        })
+    }
+
     pub fn record_answer(&self, task_id: TaskId, question_id: Option<MessageId>) {
         let questions = &mut self.lock_messages().read_questions;
         if questions.get(&task_id).copied() == Some(question_id) {

@@ -73,6 +73,7 @@ impl McpServer {
         &self,
         id: TaskId,
         request_send_id: Option<SendId>,
+        state: Option<TaskState>,
         question_handle: Option<String>,
     ) -> ToolResult<UpdateBinding> {
         let read_question = self.inbox.get_read_question(id);
@@ -86,6 +87,13 @@ impl McpServer {
                 }
                 self.inbox.confirm_handle(&handle);
                 Some(question.id)
+            }
+            None if state.is_none() && self.inbox.is_read_question_uncertain(id) => {
+                let message = format!(
+                    "the call that returned the last question of task {id} was cancelled; \
+                     pass question_handle, or call read_inbox to read that question first"
+                );
+                return Err(ApiError::invalid_request(message).into());
             }
             None => read_question.flatten(),
         };
@@ -166,7 +174,7 @@ impl McpServer {
         let earlier_binding = self.updates.find_binding(hash, request_send_id);
         let binding = match earlier_binding.clone() {
             Some(binding) => binding,
-            None => self.bind_update(id, request_send_id, question_handle)?,
+            None => self.bind_update(id, request_send_id, state, question_handle)?,
         };
         self.updates.set_binding(hash, Some(binding.clone()));
         let request = UpdateTaskRequest {
