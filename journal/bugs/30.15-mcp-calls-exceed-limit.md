@@ -1,6 +1,6 @@
 # 30.15 MCP calls take 60 to 110 s while the node is paused
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -18,16 +18,12 @@ wait.
 
 ## Fix
 
-None was attempted. Limit every tool that sends nothing in `call_tool`.
+Each query of a tool has a timeout: 50 s, or 5 s beyond the wait for an outcome.
 
 ## Tests
 
-In `tests/regressions/test_question_binding.py`, expected to fail: `test_call_ends_within_its_limit_while_the_node_is_paused`.
+In `tests/regressions/test_question_binding.py`: `test_call_ends_within_its_limit_while_the_node_is_paused`.
 
 ## Cost
 
 None.
-
-## Remaining
-
-While its node is paused, an MCP query takes 60 s beyond its wait.

@@ -214,7 +214,7 @@ def test_resumed_worker_skips_the_answer_to_another_attempt(cluster, has_second_
     assert_promise(text in (None, "answer to first,answer to second"), text)
 
 
-@pytest.mark.parametrize("is_paused", [expect_bug("30.15", True), False])
+@pytest.mark.parametrize("is_paused", [True, False])
 def test_call_ends_within_its_limit_while_the_node_is_paused(cluster, is_paused):
     node, _, task = start_task(cluster)
     server = Server(spawn_command(node, "mcp", "alice"))

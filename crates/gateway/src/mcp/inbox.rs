@@ -24,7 +24,7 @@ use zoweave_types::collections::Cache;
 use super::claims::{Claim, Claimer};
 use super::content::{describe_message, is_last_part};
 use super::requests::KnownRequests;
-use super::tool::{CallContext, MAX_WAIT_SECONDS};
+use super::tool::{CallContext, MAX_CALL_DURATION, PROBE_TIMEOUT, limit_query};
 
 /// `read_inbox` claims nothing while the model holds this many messages.
 const MAX_UNACKNOWLEDGED_COUNT: usize = 50;
@@ -34,15 +34,12 @@ const RECENT_MESSAGE_COUNT: usize = 64;
 const HANDLE_LENGTH: usize = 12;
 /// Each request has a queue of its own, in which a late reply waits for a read of any run.
 const REPLY_QUEUE_PREFIX: &str = "mcp-reply-";
-const MAX_CALL_DURATION: Duration = Duration::from_secs(MAX_WAIT_SECONDS as u64);
 /// How often a read looks for late replies.
 const LATE_REPLY_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a read waits for a listed reply, which another server may have taken.
 const LATE_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 /// A later cancellation has not crossed its call's result: clients also cancel finished calls.
 const MAX_CROSSING_DELAY: Duration = Duration::from_secs(2);
-/// How long a running node may take to answer a query.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// For a task beyond this count, the node determines the question that an update answers.
 const QUESTION_CAPACITY: usize = 4096;
 
@@ -167,8 +164,7 @@ impl Inbox {
     /// Fails unless the node answers.
     pub async fn probe_node(&self) -> Result<()> {
         let query = self.agent.client().get_agent(self.agent.name());
-        let result = tokio::time::timeout(PROBE_TIMEOUT, query).await;
-        result.unwrap_or(Err(Error::Timeout { timeout: PROBE_TIMEOUT })).map(drop)
+        limit_query(PROBE_TIMEOUT, query).await.map(drop)
     }
 
     /// Returns `Some(None)` if the model has answered the last question that it has read.

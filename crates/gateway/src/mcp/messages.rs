@@ -14,8 +14,8 @@ use zoweave_client::{Error, retry_call, to_milliseconds};
 
 use super::McpServer;
 use super::tool::{
-    CallContext, ToolResult, build_result, extract_trace_context, parse_argument, parse_payload,
-    parse_wait,
+    CallContext, PROBE_TIMEOUT, ToolResult, build_result, extract_trace_context, limit_query,
+    parse_argument, parse_payload, parse_wait,
 };
 
 const DEFAULT_WAIT_SECONDS: u32 = 2;
@@ -241,7 +241,8 @@ impl McpServer {
             wait_ms: to_milliseconds(wait),
             until: WaitCondition::AllFinal,
         };
-        let outcome = self.agent.client().wait_for_outcomes(&request).await?.pop();
+        let query = self.agent.client().wait_for_outcomes(&request);
+        let outcome = limit_query(wait + PROBE_TIMEOUT, query).await?.pop();
         let Some(Outcome { id, send_id, state, failure, .. }) = outcome else {
             return describe_pending_message(key);
         };

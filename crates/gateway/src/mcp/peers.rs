@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use zoweave_client::types::{Address, SearchRequest, SearchResult};
 
 use super::McpServer;
-use super::tool::{ToolResult, build_result, parse_argument};
+use super::tool::{MAX_CALL_DURATION, ToolResult, build_result, limit_query, parse_argument};
 
 const DEFAULT_RESULT_COUNT: u32 = 10;
 
@@ -36,14 +36,16 @@ impl McpServer {
     /// Returns the address and the state of the agent that you act as.
     #[tool(annotations(read_only_hint = true, open_world_hint = false))]
     async fn get_own_identity(&self) -> ToolResult {
-        let info = self.agent.client().get_agent(self.agent.name()).await?;
+        let query = self.agent.client().get_agent(self.agent.name());
+        let info = limit_query(MAX_CALL_DURATION, query).await?;
         build_result(json!({ "name": info.name, "address": info.address, "state": info.state }))
     }
 
     /// Lists the aliases that your operator has given to known peers. An alias works as an address.
     #[tool(annotations(read_only_hint = true, open_world_hint = false))]
     async fn list_contacts(&self) -> ToolResult {
-        build_result(json!({ "contacts": self.agent.client().list_contacts().await? }))
+        let query = self.agent.client().list_contacts();
+        build_result(json!({ "contacts": limit_query(MAX_CALL_DURATION, query).await? }))
     }
 
     /// Searches the cards that agents have published. Each card is verified to come from its
@@ -55,7 +57,8 @@ impl McpServer {
     ) -> ToolResult {
         let limit = arguments.limit.unwrap_or(DEFAULT_RESULT_COUNT);
         let request = SearchRequest { query: arguments.query, hub: None, limit };
-        let response = self.agent.client().search_directory(&request).await?;
+        let query = self.agent.client().search_directory(&request);
+        let response = limit_query(MAX_CALL_DURATION, query).await?;
         let describe_result = |SearchResult { address, card, .. }| {
             let details = card.details.filter(|_| arguments.include_details);
             json!({
@@ -78,7 +81,8 @@ impl McpServer {
     #[tool(annotations(read_only_hint = true))]
     async fn verify_peer(&self, Parameters(arguments): Parameters<VerifyArguments>) -> ToolResult {
         let address = parse_argument("address", &arguments.address)?;
-        let info = self.agent.client().resolve_identity(&address).await?;
+        let query = self.agent.client().resolve_identity(&address);
+        let info = limit_query(MAX_CALL_DURATION, query).await?;
         let key_state = info.key_state.as_ref();
         build_result(json!({
             "status": info.status,

@@ -14,7 +14,8 @@ use zoweave_client::types::{
 
 use super::McpServer;
 use super::tool::{
-    CallContext, ToolResult, build_result, extract_trace_context, parse_argument, parse_payload,
+    CallContext, MAX_CALL_DURATION, ToolResult, build_result, extract_trace_context, limit_query,
+    parse_argument, parse_payload,
 };
 use super::updates::UpdateBinding;
 
@@ -212,8 +213,8 @@ impl McpServer {
     #[tool(annotations(read_only_hint = true))]
     async fn get_task(&self, Parameters(arguments): Parameters<GetArguments>) -> ToolResult {
         let id = parse_argument("task_id", &arguments.task_id)?;
-        let task =
-            self.agent.client().get_task_details(self.agent.name(), id, Default::default()).await?;
+        let query = self.agent.client().get_task_details(self.agent.name(), id, Default::default());
+        let task = limit_query(MAX_CALL_DURATION, query).await?;
         let messages = [("question", task.question), ("result", task.result)];
         let mut description = json!(task.info);
         for (field, message) in messages {
@@ -227,7 +228,8 @@ impl McpServer {
     /// Lists the unfinished tasks in which you are the requester or the worker.
     #[tool(annotations(read_only_hint = true))]
     async fn list_open_tasks(&self) -> ToolResult {
-        let mut tasks = self.agent.client().list_tasks(Some(self.agent.name())).await?;
+        let query = self.agent.client().list_tasks(Some(self.agent.name()));
+        let mut tasks = limit_query(MAX_CALL_DURATION, query).await?;
         tasks.retain(|task| !task.state.is_terminal());
         let open_task_count = tasks.len();
         tasks.truncate(MAX_LISTED_TASK_COUNT);

@@ -15,6 +15,9 @@ use zoweave_client::types::{ApiError, Headers, Payload};
 
 /// Below the 60 seconds after which common MCP clients give up on a call.
 pub(super) const MAX_WAIT_SECONDS: u32 = 50;
+pub(super) const MAX_CALL_DURATION: Duration = Duration::from_secs(MAX_WAIT_SECONDS as u64);
+/// How long a running node may take to answer a query.
+pub(super) const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) type CallContext = RequestContext<RoleServer>;
 pub(super) type ToolResult<T = CallToolResult> = Result<T, ToolError>;
@@ -36,6 +39,14 @@ impl IntoCallToolResult for ToolError {
         });
         Ok(CallToolResult::structured_error(error).into())
     }
+}
+
+/// Fails after `timeout`. The library would wait longer than common MCP clients do.
+pub(super) async fn limit_query<T>(
+    timeout: Duration,
+    query: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    tokio::time::timeout(timeout, query).await.unwrap_or(Err(Error::Timeout { timeout }))
 }
 
 pub(super) fn build_result(mut value: Value) -> ToolResult {
