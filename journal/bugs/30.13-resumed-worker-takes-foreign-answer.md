@@ -1,6 +1,6 @@
 # 30.13 A paused worker takes the answer to another attempt's question as its own
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -18,17 +18,13 @@ only if its request had `redelivered`.
 
 ## Fix
 
-None was attempted. With `redeliver`, skip foreign answers in every attempt. Starting a new attempt when the request returns with
-a higher `attempt` fixes 16.6 too.
+The fix of 16.6: when the task returns from another worker, the library interrupts the first handler and starts a new attempt, which
+skips foreign answers.
 
 ## Tests
 
-In `tests/regressions/test_question_binding.py`, expected to fail: `test_resumed_worker_skips_the_answer_to_another_attempt`.
+In `tests/regressions/test_question_binding.py`: `test_resumed_worker_skips_the_answer_to_another_attempt`.
 
 ## Cost
 
 None.
-
-## Remaining
-
-If a task returns to a paused worker after another one asked a question and died, the first takes that question's answer as its own.

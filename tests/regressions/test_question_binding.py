@@ -180,7 +180,7 @@ def test_answer_closes_the_question_of_the_task(cluster, has_read_question):
     assert_promise(get_question_id(node, task) is None, evidence)
 
 
-@pytest.mark.parametrize("has_second_worker", [expect_bug("30.13", True), False])
+@pytest.mark.parametrize("has_second_worker", [True, False])
 def test_resumed_worker_skips_the_answer_to_another_attempt(cluster, has_second_worker):
     node, peer, address = start_pair(cluster)
     first, second = peer.start_driver("bob"), peer.start_driver("bob")
@@ -208,10 +208,9 @@ def test_resumed_worker_skips_the_answer_to_another_attempt(cluster, has_second_
         time.sleep(5)
     first.process.send_signal(signal.SIGCONT)
     result = wait_until(answer_question, "the result", 20, False)
-    # Bug 16.6 is the absence of a result after a second worker.
-    assert result or has_second_worker, node.get_task("alice", task)
-    text = result and result["payload"]["text"]
-    assert_promise(text in (None, "answer to first,answer to second"), text)
+    assert result, node.get_task("alice", task)
+    text = result["payload"]["text"]
+    assert_promise(text == "answer to first,answer to second", text)
 
 
 @pytest.mark.parametrize("is_paused", [True, False])
