@@ -19,8 +19,10 @@ open one for as long as the task lasts.
 
 ## Fix
 
-None was attempted. Drop the superseded questions once the attempt that asked them sets `working`, or once `GET` has returned a
-later question.
+None was attempted. Two designs were rejected on reading, since each brings back the swapped answers of 21.2. Dropping the
+superseded questions at `working` also drops the question of a dead attempt when the next one starts, and an update does not tell
+the requester's node its attempt. Dropping them once `GET` has returned a later question lets any observer of the task redirect
+another process's answer. A fix needs the attempt in the worker's updates.
 
 ## Tests
 
@@ -32,4 +34,5 @@ None.
 
 ## Remaining
 
-An answer without `reply_to` leaves the task's question open if a consumer received an earlier question that needed no answer.
+If a consumer received a question that the worker then withdrew, and the requester reads the next one only from the task and answers
+it without `reply_to`, the worker gets the answer but the task keeps showing the question as open.
