@@ -24,7 +24,7 @@ In seed 308203216 (P3), the node, the primary and the backup were all restored t
 |---|---|
 | 200,000 seeds | The last run of that size was on 0.2. |
 | `scripts/test-audit --seed 197 --duration 240 --rate 60 --long-faults` | On 0.2, in one of two runs, a `retry` just after its node's crash failed as `outcome_unknown`. That matches [2.11](bugs/2.11-earlier-recovery-fails-new-mail.md), but we did not confirm the recipient's mail fence. |
-| Rule removals and fuzzing | Their last long runs predate 0.3, whose new rules have no switches. |
+| Rule removals and fuzzing | No seed below 5,000 exposes the removal of `AgentReadNeedsQuorum`. The last long runs predate 0.3, whose new rules have no switches. |
 | Runs on separate machines | [4.2](bugs/4.2-report-confirmed-before-its-counter.md) and [4.7](bugs/4.7-restore-that-loses-only-sends.md) add a sync and round trips to each message. |
 
 ## Wide exemptions

@@ -54,6 +54,6 @@ They then found [26.3](bugs/26.3-restore-revives-earlier-outcome.md), whose exem
 | `6a0ce2f` | `each_agent_reattaches_on_its_own_link_after_a_hub_wipe` | Keeps its extra second. After the first, all 50 agents are attached, but only 49 have their own link. |
 | `6a0ce2f` | `backup_from_between_a_recovery_and_its_import_sets_the_mail_fence` | Keeps its wait, which makes the fault happen. |
 | `4e28c97` | A move from a dead hub accepts either outcome. | Two scripted tests, `whole_node_leaves_a_dead_hub_*`, each force one order and assert its outcome. |
-| `b0e06d0` | `frequent_counterexamples_are_found` | Searches for `AgentReadNeedsQuorum` again. |
+| `b0e06d0` | `frequent_counterexamples_are_found` | Not restored. The search for `AgentReadNeedsQuorum` passed for a while, but none of its 5,000 seeds failed at `5c075a84`. The driver must reach that case more often first. The rule's scripted test remains. |
 | `f4e4a02` | `rotations_expire_after_twice_the_notice_ttl_and_evidence_does_not` | Checks 9 s before the retention ends, not 59 s. It still waits two minutes, since a clock step counts after one. |
 | Several | Uses of `prevent_failover` | The move, two rotation tests and the misdated bulletin also run with a failover. The other tests do not. |

@@ -16,21 +16,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [29.5](29.5-upgrade-applies-revoked-copys-rules.md) The upgrade applies the rules of a copy that 0.2 revoked
 - [29.10](29.10-list-under-agent-key-is-lost.md) A rebuilt node misses the access list that it wrote under an agent's key
 - [29.11](29.11-former-lists-fill-access-quota.md) Former access lists fill the hub's quota, and later revocations reach no hub
-- [30.1](30.1-earlier-handle-takes-next-task.md) The handle of a failed task returns the next task's result, or cancels that task
-- [30.2](30.2-update-repeats-earlier-tasks-update.md) An update is reported as delivered because an earlier task had the same one
-- [30.3](30.3-cached-outcome-of-earlier-send.md) `wait_for_outcome` returns the cached outcome of an earlier message with the same key
-- [30.4](30.4-mcp-stop-releases-read-message.md) An MCP server's stop returns a read message to the inbox as new
-- [30.5](30.5-mcp-answers-discarded-question.md) The model's answer goes to a question in a discarded result
-- [30.6](30.6-mcp-repetition-consumes-next-question.md) A repeated `update_task` marks the next question as answered
-- [30.7](30.7-mcp-cancelled-reply-lost.md) The reply of a `send_request` is lost if its cancellation takes 1 to 2 s
-- [30.8](30.8-answered-question-is-answered-again.md) A resumed requester answers a question again, and the worker takes that for its next question
-- [30.9](30.9-input-bound-to-unread-question.md) Input from a handle that has read no question is skipped after a redelivery
 - [30.10](30.10-answer-leaves-question-open.md) An answer goes to an obsolete question, and the task keeps showing the open one
-- [30.11](30.11-earlier-owner-takes-cancellation.md) A canceled task runs because the owner of an earlier task with its id takes the cancellation
-- [30.12](30.12-earlier-owner-takes-next-tasks-updates.md) The process that resumed an earlier task takes the updates of the next task with its id
-- [30.13](30.13-resumed-worker-takes-foreign-answer.md) A paused worker takes the answer to another attempt's question as its own
-- [30.14](30.14-restore-revives-damaged-message.md) A restore makes a dead letter of a message that failed as damaged and unprocessed
-- [30.15](30.15-mcp-calls-exceed-limit.md) MCP calls take 60 to 110 s while the node is paused
 - [32.1](32.1-waiting-update-blocks-named-sends.md) A waiting task update blocks a named token's other sends
 - [32.2](32.2-named-token-gets-no-outcome.md) A library with a named token gets no outcome after a restart without hubs
 
@@ -75,6 +61,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [29.2](29.2-rotation-after-restore-loses-blocks.md) An emergency rotation on a restored node loses the blocks since the backup
 - [29.9](29.9-replaced-secret-starts-generation.md) The holder of a replaced secret lifts a restored node's blocks
 - [29.12](29.12-emptied-node-trusts-revoked-token.md) An emptied node without its secret gives a revoked token all its rights
+- [30.6](30.6-mcp-repetition-consumes-next-question.md) A repeated `update_task` marks the next question as answered
 
 ## Fixed
 
@@ -289,3 +276,16 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [29.6](29.6-upgraded-node-has-no-former-keys.md) An upgraded node does not write the list of a secret that 0.2 replaced
 - [29.7](29.7-upgraded-node-adopts-other-secret.md) After `restore --empty`, an upgraded node accepts another node's secret
 - [29.8](29.8-killed-reset-removes-token.md) After a killed `token --reset`, the node does not start
+- [30.1](30.1-earlier-handle-takes-next-task.md) The handle of a failed task returns the next task's result, or cancels that task
+- [30.2](30.2-update-repeats-earlier-tasks-update.md) An update is reported as delivered because an earlier task had the same one
+- [30.3](30.3-cached-outcome-of-earlier-send.md) `wait_for_outcome` returns the cached outcome of an earlier message with the same key
+- [30.4](30.4-mcp-stop-releases-read-message.md) An MCP server's stop returns a read message to the inbox as new
+- [30.5](30.5-mcp-answers-discarded-question.md) The model's answer goes to a question in a discarded result
+- [30.7](30.7-mcp-cancelled-reply-lost.md) The reply of a `send_request` is lost if its cancellation takes 1 to 2 s
+- [30.8](30.8-answered-question-is-answered-again.md) A resumed requester answers a question again, and the worker takes that for its next question
+- [30.9](30.9-input-bound-to-unread-question.md) Input from a handle that has read no question is skipped after a redelivery
+- [30.11](30.11-earlier-owner-takes-cancellation.md) A canceled task runs because the owner of an earlier task with its id takes the cancellation
+- [30.12](30.12-earlier-owner-takes-next-tasks-updates.md) The process that resumed an earlier task takes the updates of the next task with its id
+- [30.13](30.13-resumed-worker-takes-foreign-answer.md) A paused worker takes the answer to another attempt's question as its own
+- [30.14](30.14-restore-revives-damaged-message.md) A restore makes a dead letter of a message that failed as damaged and unprocessed
+- [30.15](30.15-mcp-calls-exceed-limit.md) MCP calls take 60 to 110 s while the node is paused

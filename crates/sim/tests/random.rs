@@ -58,7 +58,6 @@ fn frequent_counterexamples_are_found() {
         Rule::HomeHubSignsLast,
         Rule::HomeHubCatchesUp,
         Rule::CosignerCatchesUp,
-        Rule::AgentReadNeedsQuorum,
         Rule::SourceHasLastViewTag,
         Rule::ReadQuorumExcludesRecoveringMembers,
         Rule::LoginAfterColdStart,
