@@ -22,7 +22,7 @@ those. A call that was certainly not applied leaves no record.
 
 ## Tests
 
-In `tests/regressions/test_question_binding.py`: `test_repeated_update_leaves_the_next_question_to_be_answered`.
+In `tests/regressions/test_question_binding.py`: `test_repeated_update_leaves_the_next_question_to_be_answered`. Its case `later` is expected to fail.
 
 ## Cost
 

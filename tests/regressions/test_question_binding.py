@@ -74,8 +74,8 @@ def test_model_does_not_answer_the_question_of_a_discarded_result(cluster, has_c
     assert_promise("error" in result or answers[0].get("reply_to") == first_id, answers)
 
 
-@pytest.mark.parametrize("is_repeated", [True, False])
-def test_repeated_update_leaves_the_next_question_to_be_answered(cluster, is_repeated):
+@pytest.mark.parametrize("repeating_run", ["same", expect_bug("30.6", "later"), None])
+def test_repeated_update_leaves_the_next_question_to_be_answered(cluster, repeating_run):
     node, peer, task = start_task(cluster)
     server = Server(spawn_command(node, "mcp", "alice"))
     ask_question(node, peer, task, "payee")
@@ -83,9 +83,12 @@ def test_repeated_update_leaves_the_next_question_to_be_answered(cluster, is_rep
     arguments = {"task_id": task["id"], "text": "first", "idempotency_key": "answer"}
     server.call_tool("update_task", **arguments)
     assert peer.receive_texts(30_000, own_tasks=False) == ["first"]
+    if repeating_run == "later":
+        stop_server(server)
+        server = Server(spawn_command(node, "mcp", "alice"))
     second_id = ask_question(node, peer, task, "payer")
     assert server.read_texts() == ["payer"]
-    if is_repeated:
+    if repeating_run:
         server.call_tool("update_task", **arguments)
     server.call_tool("update_task", task_id=task["id"], text="second")
     [answer] = peer.receive_messages(30_000, own_tasks=False)
