@@ -1,8 +1,9 @@
 # The cost of the fixes in 0.3
 
-The fixes between `79adbac` (release 0.2) and `630ba1a` raise the hubs' CPU time per message by 51 to 92%, and the nodes' by 15 to 18%.
-The longest wait in a hub's outage stays within the required 2 s. **Unaffected traffic in that scenario now misses its p99 of 100 ms in every run.**
-The fixes stay, and nothing was optimized. Commits after `630ba1a` were not measured.
+The fixes between `79adbac` (release 0.2) and `5c075a84` raise the hubs' CPU time per message by 55 to 101%, and the nodes' by 23 to 25%.
+**The longest wait in a hub's outage missed the required 2 s in one run of three**, with 3.3 s, while the host was short of CPU.
+**Unaffected traffic in that scenario misses its p99 of 100 ms in every run.**
+The fixes stay, and nothing was optimized. Commits after `5c075a84` were not measured. The earlier measurements at `630ba1a` follow those at `5c075a84`.
 
 ## Method
 
@@ -17,7 +18,42 @@ taskset -c 0-7 target/release/zoweave-lab run scenarios/hub-outage.toml --report
 The virtual machine had 32 AMD EPYC cores, 128 GiB and no other work; its host had other tenants. The commits alternated, three times each, without a warm-up.
 A cell lists every run in order, and a ratio compares medians. CPU per message is `resources.KIND.cpu_seconds` divided by the scheduled messages of all traffic.
 
-## `two-hubs`
+## `two-hubs` at `5c075a84`
+
+It ran alone, with 16,842 messages. All six runs passed.
+
+| Figure | `79adbac` | `5c075a84` | Ratio |
+|---|---|---|---|
+| `latency_ms.p50` | 5.34, 4.73, 5.00 | 8.86, 8.67, 7.61 | 1.7 |
+| `latency_ms.p99` | 8.59, 8.01, 8.30 | 14.9, 14.0, 12.0 | 1.7 |
+| `latency_ms.max` | 40.6, 29.7, 33.1 | 41.2, 45.2, 42.4 | 1.3 |
+| `handler_latency_ms.p50` | 3.53, 3.14, 3.31 | 6.73, 6.59, 5.80 | 2.0 |
+| `handler_latency_ms.p99` | 6.14, 5.65, 5.89 | 11.9, 10.9, 9.36 | 1.9 |
+| Hubs' CPU per message, ms | 0.82, 0.77, 0.77 | 1.54, 1.55, 1.45 | 2.01 |
+| Nodes' CPU per message, ms | 1.56, 1.41, 1.44 | 1.79, 1.77, 1.54 | 1.23 |
+
+## `hub-outage` at `5c075a84`
+
+It ran alone, with 116,069 messages. All six runs passed, and no message failed; the scenario's checks do not limit latency.
+
+| Figure | `79adbac` | `5c075a84` | Ratio |
+|---|---|---|---|
+| `to-hub`, `latency_ms.max` | 362, 174, 228 | 1,150, 3,310, 1,550 | 6.8 |
+| `from-hub`, `latency_ms.max` | 297, 149, 195 | 1,330, 2,710, 1,310 | 6.8 |
+| Unaffected traffic (`control`), `latency_ms.p50` | 7.58, 7.51, 7.31 | 125, 326, 135 | 18 |
+| Its `latency_ms.p99` | 39.4, 24.4, 26.0 | 427, 798, 582 | 22 |
+| Its `latency_ms.max` | 219, 81, 74 | 620, 1,100, 927 | 11 |
+| Hubs' CPU per message, ms | 1.82, 1.84, 1.79 | 2.83, 2.41, 2.82 | 1.55 |
+| Nodes' CPU per message, ms | 2.37, 2.35, 2.32 | 2.88, 3.25, 2.94 | 1.25 |
+| Peak memory of all hubs, GB | 1.13, 1.15, 1.13 | 1.03, 0.98, 1.03 | 0.91 |
+
+During the second run of `5c075a84`, counting both scenarios, the virtual CPUs waited 56 s for the host's, against at most 0.6 s in the other five.
+That may explain its latencies. It was not repeated, and the medians include it.
+
+Hubs and nodes use 6.0 of the 8 cores, against 4.4. For every figure of both scenarios, the ranges at `5c075a84` and `630ba1a` overlap,
+so three runs do not separate the cost of the later fixes from noise.
+
+## `two-hubs` at `630ba1a`
 
 It ran alone, with 16,842 messages. All six runs passed.
 
@@ -31,7 +67,7 @@ It ran alone, with 16,842 messages. All six runs passed.
 | Hubs' CPU per message, ms | 0.80, 0.79, 0.77 | 1.51, 1.53, 1.51 | 1.92 |
 | Nodes' CPU per message, ms | 1.50, 1.47, 1.43 | 1.65, 1.73, 1.73 | 1.18 |
 
-## `hub-outage`
+## `hub-outage` at `630ba1a`
 
 It ran alone, with 116,069 messages. All six runs passed; the scenario's checks do not limit latency.
 
@@ -46,10 +82,10 @@ It ran alone, with 116,069 messages. All six runs passed; the scenario's checks 
 | Nodes' CPU per message, ms | 2.48, 2.41, 2.61 | 2.78, 2.97, 2.84 | 1.15 |
 | Peak memory of all hubs, GB | 1.14, 1.14, 1.17 | 1.03, 1.01, 1.01 | 0.89 |
 
-Hubs and nodes now use 6.1 of the 8 cores, against 4.6, and the lab runs on the same cores. Waiting for a core may explain why the median latency
+Hubs and nodes used 6.1 of the 8 cores, against 4.6, and the lab runs on the same cores. Waiting for a core may explain why the median latency
 grows by 115 ms here and by 4 ms with two hubs. No run was profiled, so the cost is not attributed to single fixes.
 
-## Three scenarios side by side
+## Three scenarios side by side at `630ba1a`
 
 These ran once per commit, at the same time, on 8 separate cores each and one shared disk. They probably disturbed each other: at `79adbac`,
 unaffected traffic in `cloned-identity` had 100 times the p99 of the earlier runs on the steady machine below.
