@@ -315,7 +315,10 @@ def test_new_task_with_a_reused_id_has_its_own_marker(
     bob_node.copy_data_to(tmp_path / "backup")
     deployment.start_connector()
     start_task_and_stop_connector()
+    # An exposer whose call a restore interrupts cancels that task, and so the next one with its id.
+    stop_process(deployment.exposer)
     restore_node(deployment, bob_node, tmp_path / "backup")
+    deployment.start_exposer()
     deployment.start_connector()
     start_task_and_stop_connector()
     deployment.start_connector()

@@ -25,6 +25,9 @@ the new task opens the marker of the next generation, and a lookup takes the lat
 In `clients/conformance/test_a2a_faults.py`: `test_new_task_with_the_id_of_a_failed_one_completes`,
 `test_new_task_with_a_reused_id_has_its_own_marker`.
 
+The second failed 4 of 30 runs at first. Its restore could interrupt the first call, whereupon the exposer rightly canceled that task, and with it
+the mock agent's next task of the same id. It now stops the exposer for that restore, and passed 30 of 30 with the same assertions.
+
 ## Cost
 
 A call on an unknown task makes one more lookup at each node.
