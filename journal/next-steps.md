@@ -56,7 +56,7 @@ Independent models read these in the code, or saw them once. None has a test.
 | Groups | The fix of 15.3 lets five hubs miss a rotation that only cosigners store ([4.6](bugs/4.6-old-federation-file.md)). After `PrepareMove`, broadcast shares may be charged to a placeholder invitation. A restored backup, a restarted primary and a crashed node together lose the entry. |
 | Access | `restore --empty` forgets former access keys. On a full disk, `token --create` left a file that broke `--list`. An agent that is regained late, after a restart, still displaces a new alias (18.2). |
 | Access lists | A hub drops a read for a member that its federation version lacks, and the node does not ask again on that link. New cosigners get a list only at the node's next link. A refused `--replace-secret` may return the node to a revoked list. |
-| Upgrades | A token that 0.1 revoked returns with an older directory. Restoring a backup of 0.1 at the upgrade fails all waiting mail. With one of six hubs down, the upgrade from 0.2 stalled agents. |
+| Upgrades | A token that 0.1 revoked returns with an older directory. Restoring a backup of 0.1 at the upgrade fails all waiting mail. |
 | Resources | At 50 KB/s, a small message waited 79 s behind another pair's 4 MB, perhaps in the test's proxy. A full node may make its hub delete an offline sender's mail while the queue awaits new copies or an owner. |
 | Messages | A rejected predecessor may block its stream after a restore. A revoked, offline worker's update stays in `unread_count`. |
 | Relay | Permanently refused mail may block a hub's removal. One unverifiable sender's full queue may block others. A withdrawal was lost when the recipient's hub stopped and the recipient returned through the backup. |

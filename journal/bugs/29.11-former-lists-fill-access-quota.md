@@ -25,8 +25,8 @@ lists. Either changes what a restored node can still learn from a former list.
 
 Expected to fail: `test_former_lists_leave_space_for_a_later_block` in `tests/regressions/test_access_key_changes.py`.
 
-With a debug build on a busy machine, the restored node takes over 30 s to exchange its three lists and attach, and the test
-then fails before its check.
+With a debug build on a busy machine, the restored node takes over 30 s to exchange its three lists and attach. The test
+therefore waits up to 300 s for each start and rotation.
 
 ## Remaining
 

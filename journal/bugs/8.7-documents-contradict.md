@@ -37,6 +37,9 @@ Each fact was on several pages, and a change updated only some of them.
 | Signature domains | The list includes `invitation-policy` and `rollback-counter`. |
 | Size | The target deployment has 40 hubs, and 1,000 is a scaling goal. |
 
+A later run of the runbooks on the binaries found that an upgrade from 0.2, like one from 0.1, needs every member of a group once
+([7.11](7.11-groups-wait-for-absent-hubs.md)). The runbook now says so.
+
 ## Tests
 
 None compares the pages' statements. `crates/cli/tests/cli/markdown_links.rs` checks their links, and `scripts/check_bug_index.py` the lists of bugs.
