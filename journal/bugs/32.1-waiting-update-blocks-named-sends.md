@@ -1,6 +1,6 @@
 # 32.1 A waiting task update blocks a named token's other sends
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -20,17 +20,12 @@ refuses only that item, and its stream moves to a queue of its own.
 
 ## Fix
 
-None was attempted. Admit the batch, and refuse each update of an unverified token as `check_confirmable` does.
+The node admits the batch, and refuses each update of an unverified token as `unavailable`. That blocks only the update's stream.
 
 ## Tests
 
-In `tests/regressions/test_restart_in_outage.py`, expected to fail with a named token:
-`test_waiting_task_update_blocks_no_message_to_another_recipient`.
+`test_waiting_task_update_blocks_no_message_to_another_recipient` in `tests/regressions/test_restart_in_outage.py`.
 
 ## Cost
 
-None.
-
-## Remaining
-
-If a node has not reached a majority of its group since its start, one task update of a library with a named token makes that agent handle's later sends wait, and fail as `unavailable` after five minutes.
+The refusal names the stream, so an unverified token that knows a task's id learns its peer and queue.

@@ -1,6 +1,6 @@
 # 32.2 A library with a named token gets no outcome after a restart without hubs
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -18,17 +18,20 @@ query no outcome before they have opened the event stream, and they repeat that 
 
 ## Fix
 
-None was attempted. Admit an event poll that selects only `outcome` and `task` events, and withhold the latter until the token is verified.
-Alternatively, let the trackers poll the outcomes while the stream is unavailable.
+The node admits an unverified token's poll if it selects `outcome` and not `alert`. It returns a `gap` in place of new events, so the
+tracker queries its messages by their ids. The cursor stays before those events, and the reader gets them once its token is verified.
+
+Each library's tracker queries tasks apart from messages. The node still refuses the query of a task, which delayed every later query.
+
+Returning the `outcome` events themselves was rejected: a revoked token would learn the ids and outcomes of other tokens' messages.
 
 ## Tests
 
-In `tests/regressions/test_restart_in_outage.py`, expected to fail with a named token: `test_send_reports_the_expiry_of_its_message`.
+`test_send_reports_the_expiry_of_its_message` and `test_unverified_token_reads_its_events_only_after_a_hub_contact` in
+`tests/regressions/test_restart_in_outage.py`. `restricted_reader_gets_one_gap_and_the_events_after_its_verification` in
+`crates/node/src/event_log.rs`.
 
 ## Cost
 
-None.
-
-## Remaining
-
-If a node has not reached a majority of its group since its start, a library's `send` or `wait_for_outcome` with a named token waits until it has, even for a message that has expired.
+Such a poll returns after at most 0.5 s, and shows when an event occurs. A library of 0.2 that also waits for a task still gets its
+outcomes only after the first contact with a hub.

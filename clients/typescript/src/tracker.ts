@@ -25,17 +25,19 @@ type TrackedEvent =
   ({ type: "outcome" } & OutcomeJson) | ({ type: "task" } & TaskJson) | { type: "gap" };
 /** Absent if the message was delivered, or an application ended the task. */
 type Ending = Error | undefined;
+type SubjectKind = "message" | "task";
 
 export class Tracker {
   readonly #waiters = new Map<Subject, ((ending: Ending) => void)[]>();
-  readonly #unqueried = new Set<Subject>();
+  readonly #unqueried = { message: new Set<Subject>(), task: new Set<Subject>() };
   #recentEndings = new Map<Subject, Ending>();
   #sendIds = new Map<string, string | undefined>();
   #unkeyedIds = new Map<string, undefined>();
   #isStarted = false;
   /** A query is useless before the stream is open. */
   #isStreamOpen = false;
-  #isQuerying = false;
+  /** The node can refuse the queries of tasks while it answers those of messages. */
+  readonly #isQuerying = { message: false, task: false };
 
   constructor(
     private readonly transport: Transport,
@@ -96,7 +98,8 @@ export class Tracker {
     const filter = { agent: this.agent, types: ["outcome", "task"] };
     const stream = await openEventStream<TrackedEvent>(this.transport, filter);
     this.#isStreamOpen = true;
-    this.#startQueries(0);
+    this.#startQueries("message", 0);
+    this.#startQueries("task", 0);
     for await (const event of stream) {
       if (event.type === "outcome") {
         this.#recordOutcome(event, undefined);
@@ -107,29 +110,30 @@ export class Tracker {
   }
 
   #scheduleQuery(subject: Subject): void {
-    this.#unqueried.add(subject);
-    this.#startQueries(QUERY_DELAY_MS);
+    const kind = getSubjectKind(subject);
+    this.#unqueried[kind].add(subject);
+    this.#startQueries(kind, QUERY_DELAY_MS);
   }
 
-  #startQueries(delayMs: number): void {
-    if (this.#isQuerying || !this.#isStreamOpen || this.#unqueried.size === 0) return;
-    this.#isQuerying = true;
+  #startQueries(kind: SubjectKind, delayMs: number): void {
+    if (this.#isQuerying[kind] || !this.#isStreamOpen || this.#unqueried[kind].size === 0) return;
+    this.#isQuerying[kind] = true;
     sleep(delayMs)
-      .then(() => this.#runQueries())
+      .then(() => this.#runQueries(kind))
       .catch((error: Error) => this.#failWaiters(error))
       .finally(() => {
-        this.#isQuerying = false;
-        this.#startQueries(QUERY_DELAY_MS);
+        this.#isQuerying[kind] = false;
+        this.#startQueries(kind, QUERY_DELAY_MS);
       });
   }
 
-  async #runQueries(): Promise<void> {
+  async #runQueries(kind: SubjectKind): Promise<void> {
     if (!this.#isStreamOpen) return;
-    const subjects = [...this.#unqueried];
-    this.#unqueried.clear();
+    const subjects = [...this.#unqueried[kind]];
+    this.#unqueried[kind].clear();
     const keys = [];
     for (const subject of subjects) {
-      const [kind, id, send_id] = subject.split("/") as [string, string, string?];
+      const [, id, send_id] = subject.split("/") as [string, string, string?];
       if (kind === "task") this.#recordTask(await this.fetchTask(id));
       else keys.push({ agent: this.agent, id, send_id });
     }
@@ -162,15 +166,19 @@ export class Tracker {
     this.#recentEndings.set(subject, ending);
     this.#waiters.get(subject)?.forEach((resolve) => resolve(ending));
     this.#waiters.delete(subject);
-    this.#unqueried.delete(subject);
+    this.#unqueried[getSubjectKind(subject)].delete(subject);
   }
 
   /** The error is no subject's ending. The next waiter starts the tracker again. */
   #failWaiters(error: Error): void {
     for (const waiters of this.#waiters.values()) waiters.forEach((resolve) => resolve(error));
     this.#waiters.clear();
-    this.#unqueried.clear();
+    for (const subjects of Object.values(this.#unqueried)) subjects.clear();
   }
+}
+
+function getSubjectKind(subject: Subject): SubjectKind {
+  return subject.startsWith("task/") ? "task" : "message";
 }
 
 /** Without a `sendId`, the subject is whichever message has the id. */

@@ -46,6 +46,7 @@ struct Shared {
     agent: Name,
     state: Mutex<State>,
     has_unqueried: Notify,
+    has_unqueried_task: Notify,
 }
 
 struct State {
@@ -66,6 +67,7 @@ impl Tracker {
             agent,
             state: Mutex::new(state),
             has_unqueried: Notify::new(),
+            has_unqueried_task: Notify::new(),
         });
         Self { _background: JoinSet::from_iter([shared.clone().track_subjects()]), shared }
     }
@@ -79,7 +81,7 @@ impl Tracker {
             }
             if !state.waiters.contains_key(&subject) {
                 state.unqueried.insert(subject);
-                self.shared.has_unqueried.notify_one();
+                self.shared.wake_queries();
             }
             state.waiters.entry(subject).or_default().subscribe()
         };
@@ -100,6 +102,11 @@ impl Tracker {
 }
 
 impl Shared {
+    fn wake_queries(&self) {
+        self.has_unqueried.notify_one();
+        self.has_unqueried_task.notify_one();
+    }
+
     /// An error is no subject's ending. The next waiter starts the tracker again.
     async fn track_subjects(self: Arc<Self>) {
         loop {
@@ -118,7 +125,15 @@ impl Shared {
         let request =
             EventsRequest { types, agent: Some(self.agent.clone()), ..Default::default() };
         let stream = self.client.follow_events(request).await?;
-        let Err(error) = tokio::try_join!(self.read_events(stream), self.run_queries());
+        // The node can refuse the queries of tasks while it answers those of messages.
+        let Err(error) = tokio::try_join!(
+            self.read_events(stream),
+            self.run_queries(&self.has_unqueried, |subject| !matches!(subject, Subject::Task(_))),
+            self.run_queries(&self.has_unqueried_task, |subject| matches!(
+                subject,
+                Subject::Task(_)
+            )),
+        );
         Err(error)
     }
 
@@ -137,16 +152,21 @@ impl Shared {
                 EventData::Gap => {
                     let mut state = lock_mutex(&self.state);
                     state.unqueried = state.waiters.keys().copied().collect();
-                    self.has_unqueried.notify_one();
+                    self.wake_queries();
                 }
                 _ => {}
             }
         }
     }
 
-    async fn run_queries(&self) -> Result<std::convert::Infallible> {
+    async fn run_queries(
+        &self,
+        has_unqueried: &Notify,
+        is_selected: fn(&Subject) -> bool,
+    ) -> Result<std::convert::Infallible> {
         loop {
-            let subjects = std::mem::take(&mut lock_mutex(&self.state).unqueried);
+            let subjects =
+                Vec::from_iter(lock_mutex(&self.state).unqueried.extract_if(is_selected));
             let mut messages = Vec::new();
             let build_key = |id, send_id| MessageKey { agent: self.agent.clone(), id, send_id };
             for subject in subjects {
@@ -167,7 +187,7 @@ impl Shared {
                     self.record_outcome(Subject::from_message(key.id, key.send_id), &outcome);
                 }
             }
-            self.has_unqueried.notified().await;
+            has_unqueried.notified().await;
             tokio::time::sleep(QUERY_DELAY).await;
         }
     }

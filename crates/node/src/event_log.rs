@@ -29,6 +29,8 @@ const RETENTION_INTERVAL: Duration = Duration::from_secs(60);
 const MAX_RESPONSE_EVENT_COUNT: usize = 8192;
 /// Each new event is compared with each waiting reader's filter.
 const MAX_READER_COUNT: usize = 4096;
+/// A restricted reader polls again after this time, since its token may have been verified.
+const MAX_RESTRICTED_WAIT_MS: u64 = 500;
 
 pub(crate) struct EventLog {
     buffer: Buffer,
@@ -58,6 +60,8 @@ struct Reader {
     request: EventsRequest,
     position: Position,
     has_foreign_cursor: bool,
+    /// Present for a restricted reader. A `gap` has covered the selected events below this number.
+    withheld_end: Option<u64>,
 }
 
 impl EventLog {
@@ -79,16 +83,20 @@ impl EventLog {
         self.buffer.events.push_back(Event { time: now.wall, data });
     }
 
+    /// With `is_restricted`, the reader gets a `gap` for new events, and its cursor stays before them.
     pub(crate) fn start_poll(
         &mut self,
         io: &mut Io<Reply>,
         alerts: &AlertLog,
         id: RequestId,
-        request: EventsRequest,
+        mut request: EventsRequest,
+        is_restricted: bool,
     ) {
+        let mut withheld_end = 0;
         let (position, has_foreign_cursor) = match request.cursor.as_deref().map(parse_cursor) {
             None => (Position { event_number: self.buffer.next_number(), alert_number: 0 }, false),
-            Some(Some((process_id, position))) if process_id == self.buffer.process_id => {
+            Some(Some((process_id, position, end))) if process_id == self.buffer.process_id => {
+                withheld_end = end;
                 (position, false)
             }
             Some(Some(_)) => (Position::default(), true),
@@ -97,7 +105,11 @@ impl EventLog {
                     .reply(id, ApiError::invalid_request("cursor is not an event cursor").into());
             }
         };
-        let mut reader = Reader { request, position, has_foreign_cursor };
+        if is_restricted {
+            request.wait_ms = request.wait_ms.min(MAX_RESTRICTED_WAIT_MS);
+        }
+        let withheld_end = is_restricted.then_some(withheld_end);
+        let mut reader = Reader { request, position, has_foreign_cursor, withheld_end };
         let response = self.buffer.read_events(io, alerts, &mut reader);
         if !response.events.is_empty() || reader.request.cursor.is_none() {
             io.reply(id, response.into());
@@ -165,14 +177,33 @@ impl Buffer {
         }
     }
 
-    /// Returns the events that `reader` selects, and advances its position.
     fn read_events(
         &self,
         io: &Io<Reply>,
         alerts: &AlertLog,
         reader: &mut Reader,
     ) -> EventsResponse {
-        let Reader { request, position, has_foreign_cursor } = reader;
+        let Some(withheld_end) = reader.withheld_end else {
+            return self.read_selected_events(io, alerts, reader);
+        };
+        let position = reader.position;
+        reader.position.event_number = position.event_number.max(withheld_end);
+        let has_events = !self.read_selected_events(io, alerts, reader).events.is_empty();
+        let withheld_end = std::mem::replace(&mut reader.position, position).event_number;
+        reader.withheld_end = Some(withheld_end);
+        let gap = has_events.then_some(Event { time: io.now.wall, data: EventData::Gap });
+        let cursor = format!("{}.{withheld_end}", self.format_cursor(position));
+        EventsResponse { events: Vec::from_iter(gap), cursor }
+    }
+
+    /// Returns the events that `reader` selects, and advances its position.
+    fn read_selected_events(
+        &self,
+        io: &Io<Reply>,
+        alerts: &AlertLog,
+        reader: &mut Reader,
+    ) -> EventsResponse {
+        let Reader { request, position, has_foreign_cursor, .. } = reader;
         let selects_type = |event_type| {
             event_type == EventType::Gap
                 || request.types.is_empty()
@@ -209,20 +240,24 @@ impl Buffer {
                 events.push(event.clone());
             }
         }
-        let cursor =
-            format!("{}.{}.{}", self.process_id, position.event_number, position.alert_number);
-        EventsResponse { events, cursor }
+        EventsResponse { events, cursor: self.format_cursor(*position) }
+    }
+
+    fn format_cursor(&self, position: Position) -> String {
+        format!("{}.{}.{}", self.process_id, position.event_number, position.alert_number)
     }
 }
 
-fn parse_cursor(cursor: &str) -> Option<(ProcessId, Position)> {
+/// The last value is `Reader::withheld_end`, or 0.
+fn parse_cursor(cursor: &str) -> Option<(ProcessId, Position, u64)> {
     let (process_id, numbers) = cursor.split_once('.')?;
     let (event_number, alert_number) = numbers.split_once('.')?;
+    let (alert_number, withheld_end) = alert_number.split_once('.').unwrap_or((alert_number, "0"));
     let position = Position {
         event_number: event_number.parse().ok()?,
         alert_number: alert_number.parse().ok()?,
     };
-    Some((process_id.parse().ok()?, position))
+    Some((process_id.parse().ok()?, position, withheld_end.parse().ok()?))
 }
 
 #[cfg(test)]
@@ -237,12 +272,18 @@ mod tests {
         io: Io<Reply>,
         alerts: AlertLog,
         log: EventLog,
+        is_restricted: bool,
     }
 
     impl Fixture {
         fn new() -> Self {
             let io = Io::new(Now::default(), Store::in_memory(), [0; 32]);
-            Self { alerts: AlertLog::load(&io.store), io, log: EventLog::new(ProcessId([1; 16])) }
+            Self {
+                is_restricted: false,
+                alerts: AlertLog::load(&io.store),
+                io,
+                log: EventLog::new(ProcessId([1; 16])),
+            }
         }
 
         fn publish_outcomes(&mut self, agent: &str, count: usize) {
@@ -261,7 +302,13 @@ mod tests {
 
         /// Returns the types of the events, or `None` if the poll waits.
         fn poll_events(&mut self, request: &mut EventsRequest) -> Option<Vec<EventType>> {
-            self.log.start_poll(&mut self.io, &self.alerts, RequestId(1), request.clone());
+            self.log.start_poll(
+                &mut self.io,
+                &self.alerts,
+                RequestId(1),
+                request.clone(),
+                self.is_restricted,
+            );
             self.take_response(request)
         }
 
@@ -285,6 +332,21 @@ mod tests {
         fixture.publish_outcomes("alice", 1);
         assert_eq!(fixture.poll_events(request).unwrap(), [EventType::Outcome]);
         assert_eq!(fixture.poll_events(request).unwrap(), []);
+    }
+
+    #[test]
+    fn restricted_reader_gets_one_gap_and_the_events_after_its_verification() {
+        let mut fixture = Fixture { is_restricted: true, ..Fixture::new() };
+        let types = vec![EventType::Outcome];
+        let request = &mut EventsRequest { types, wait_ms: 1000, ..Default::default() };
+        assert_eq!(fixture.poll_events(request).unwrap(), []);
+        for _ in 0..2 {
+            assert_eq!(fixture.poll_events(request), None);
+            fixture.publish_outcomes("alice", 2);
+            assert_eq!(fixture.take_response(request).unwrap(), [EventType::Gap]);
+        }
+        fixture.is_restricted = false;
+        assert_eq!(fixture.poll_events(request).unwrap(), [EventType::Outcome; 4]);
     }
 
     #[test]

@@ -209,8 +209,11 @@ impl Components {
             Command::WithToken(call) => match self.access.admit_command(context, &call) {
                 Ok(unverified_token) => {
                     context.access_rules.unverified_token = unverified_token;
+                    context.access_rules.is_call_restricted =
+                        self.access.is_call_restricted(context, &call);
                     self.handle_command(context, request, *call.command);
                     context.access_rules.unverified_token = None;
+                    context.access_rules.is_call_restricted = false;
                 }
                 Err(error) => context.io.reply(request, error.into()),
             },
@@ -265,7 +268,14 @@ impl Components {
                 context.io.reply(request, alerts.into());
             }
             Command::Events(EventsCommand::Poll(poll)) => {
-                context.event_log.start_poll(context.io, context.alerts, request, poll);
+                let is_restricted = context.access_rules.is_call_restricted;
+                context.event_log.start_poll(
+                    context.io,
+                    context.alerts,
+                    request,
+                    poll,
+                    is_restricted,
+                );
             }
         }
     }

@@ -26,7 +26,7 @@ class Tracker:
         self._agent = agent
         self._waiters: dict[Subject, list[asyncio.Future[BaseException | None]]] = {}
         self._unqueried: set[Subject] = set()
-        self._has_unqueried = asyncio.Event()
+        self._has_unqueried = {"message": asyncio.Event(), "task": asyncio.Event()}
         self._recent_endings: OrderedDict[Subject, BaseException | None] = OrderedDict()
         self._send_ids: OrderedDict[str, str | None] = OrderedDict()
         self._unkeyed_ids: OrderedDict[str, None] = OrderedDict()
@@ -44,7 +44,7 @@ class Tracker:
         waiter: asyncio.Future[BaseException | None] = asyncio.get_running_loop().create_future()
         self._waiters.setdefault(subject, []).append(waiter)
         self._unqueried.add(subject)
-        self._has_unqueried.set()
+        self._has_unqueried[subject[0]].set()
         return await waiter
 
     def forget_ending(self, subject: Subject) -> None:
@@ -95,7 +95,9 @@ class Tracker:
             stream = await EventStream.open(self._transport, request)
             async with asyncio.TaskGroup() as group:
                 group.create_task(self._read_events(stream))
-                group.create_task(self._run_queries())
+                # The node can refuse the queries of tasks while it answers those of messages.
+                for kind in self._has_unqueried:
+                    group.create_task(self._run_queries(kind))
         except* Exception as errors:
             self._fail_waiters(errors.exceptions[0])
 
@@ -109,14 +111,16 @@ class Tracker:
                 self._record_task(event)
             elif event["type"] == "gap":
                 self._unqueried.update(self._waiters)
-                self._has_unqueried.set()
+                for has_unqueried in self._has_unqueried.values():
+                    has_unqueried.set()
 
-    async def _run_queries(self) -> None:
+    async def _run_queries(self, kind: str) -> None:
         while True:
-            subjects, self._unqueried = self._unqueried, set()
-            self._has_unqueried.clear()
+            subjects = {subject for subject in self._unqueried if subject[0] == kind}
+            self._unqueried -= subjects
+            self._has_unqueried[kind].clear()
             keys = []
-            for kind, subject_id in subjects:
+            for _, subject_id in subjects:
                 if kind == "task":
                     self._record_task(await self.fetch_task(subject_id))
                 else:
@@ -129,7 +133,7 @@ class Tracker:
                 response = await self._transport.retry_request("POST", "/v1/batch/outcomes", body)
                 for key, outcome in zip(body["messages"], response["items"], strict=True):
                     self._record_outcome(_build_subject(outcome["id"], key["send_id"]), outcome)
-            await self._has_unqueried.wait()
+            await self._has_unqueried[kind].wait()
             await asyncio.sleep(_QUERY_DELAY)
 
     def _record_outcome(self, subject: Subject, outcome: JsonObject) -> None:

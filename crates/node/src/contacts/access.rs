@@ -26,6 +26,8 @@ pub(crate) struct AccessRules {
     pub(super) is_awaiting_list: bool,
     /// The digest of the running command's token, while a hub may still report it as revoked.
     pub unverified_token: Option<Digest>,
+    /// Whether the running command must neither update a task nor read an event.
+    pub is_call_restricted: bool,
     /// A hub that may have later revocations, and whose invitation a restore has erased.
     pub awaited_hub: Option<HubId>,
 }
@@ -38,6 +40,7 @@ impl AccessRules {
             shadowed_rules: BTreeMap::new(),
             is_awaiting_list: false,
             unverified_token: None,
+            is_call_restricted: false,
             awaited_hub: None,
         }
     }

@@ -18,7 +18,9 @@ use zoweave_runtime::store::RestoreMark;
 use zoweave_runtime::{RequestId, Store, Table};
 
 pub(crate) use self::access::AccessRules;
-pub(crate) use self::replication::{AccessReplication, check_token, explain_access_wait};
+pub(crate) use self::replication::{
+    AccessReplication, build_unverified_token_error, check_token, explain_access_wait,
+};
 pub(crate) use self::unverified_sends::record_unverified_send;
 use crate::command::ContactsCommand;
 use crate::identity::Identity;

@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
-use zoweave_client::types::{Access, AccessRule, Address, ApiError, ErrorCode, Submission};
+use zoweave_client::types::{
+    Access, AccessRule, Address, ApiError, ErrorCode, EventType, Submission,
+};
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::wire::access::{AccessFrame, AccessKey};
 use zoweave_protocol::wire::{EarlyFrame, split_into_batches};
@@ -24,8 +26,8 @@ use super::held_commands::HeldCommands;
 use super::unverified_sends;
 use crate::access_journal::{AccessChange, AccessEntry};
 use crate::command::{
-    ContactsCommand, DirectoryCommand, IdentityCommand, InboxCommand, OutboxCommand, TasksCommand,
-    TokenCommand,
+    ContactsCommand, DirectoryCommand, EventsCommand, IdentityCommand, InboxCommand, OutboxCommand,
+    TasksCommand, TokenCommand,
 };
 use crate::identity::{Agent, Identity, raise_rotation_bound};
 use crate::links::Links;
@@ -380,15 +382,18 @@ impl AccessReplication {
         {
             return Err(ApiError::new(ErrorCode::Unavailable, reason));
         }
-        // A rollback in place sets no mark.
-        if !call.is_default_token
-            && needs_verified_token(&call.command)
-            && (self.phase == Phase::AwaitingPrimary || is_restored(&context.io.store))
-        {
-            let message = "since the node's start, its hubs have not confirmed that the bearer token is not revoked";
-            return Err(ApiError::new(ErrorCode::Unavailable, message));
+        if self.is_call_restricted(context, call) && !supports_restriction(&call.command) {
+            return Err(build_unverified_token_error());
         }
         Ok((self.phase != Phase::Complete).then_some(call.token_digest))
+    }
+
+    /// Whether `call` needs a verified token, and has a named one that the hubs may have revoked.
+    pub fn is_call_restricted(&self, context: &Context, call: &TokenCommand) -> bool {
+        // A rollback in place sets no mark.
+        !call.is_default_token
+            && needs_verified_token(&call.command)
+            && (self.phase == Phase::AwaitingPrimary || is_restored(&context.io.store))
     }
 
     pub fn handle_event(&mut self, event: &Event) {
@@ -805,6 +810,12 @@ pub(crate) fn check_token(context: &Context, digest: Digest) -> Result<(), ApiEr
     }
 }
 
+pub(crate) fn build_unverified_token_error() -> ApiError {
+    let message =
+        "since the node's start, its hubs have not confirmed that the bearer token is not revoked";
+    ApiError::new(ErrorCode::Unavailable, message)
+}
+
 /// Says why named tokens can neither send nor consume, if that is so.
 pub(crate) fn explain_access_wait(context: &Context) -> Option<String> {
     let hub = context.federation.format_hub_name(context.access_rules.awaited_hub?);
@@ -874,6 +885,18 @@ fn needs_verified_token(command: &Command) -> bool {
         Command::Tasks(command) => !matches!(command, TasksCommand::Open(_)),
         Command::Events(_) | Command::WithToken(_) => true,
         Command::Pins(_) | Command::Monitoring(_) => false,
+    }
+}
+
+/// Whether the handler of `command` observes `AccessRules::is_call_restricted`. The libraries' sends
+/// and their outcomes depend on these commands.
+fn supports_restriction(command: &Command) -> bool {
+    match command {
+        Command::Tasks(TasksCommand::Submit(_)) => true,
+        Command::Events(EventsCommand::Poll(poll)) => {
+            poll.types.contains(&EventType::Outcome) && !poll.types.contains(&EventType::Alert)
+        }
+        _ => false,
     }
 }
 

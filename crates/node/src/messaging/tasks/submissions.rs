@@ -75,6 +75,9 @@ fn apply_submission(
         Submission::Task(request) => {
             open_task(services, outbox, ForAgent { agent, request }).map(SubmissionResult::Task)
         }
+        Submission::TaskUpdate { .. } if services.context.access_rules.is_call_restricted => {
+            Err(contacts::build_unverified_token_error())
+        }
         Submission::TaskUpdate { task, request } => {
             let update = TaskUpdate { agent, task, request };
             update_task(services, outbox, update).map(SubmissionResult::Task)
