@@ -1,6 +1,6 @@
 # 28.4 With slow syncs, each acting primary resigns before it delivers
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -13,30 +13,26 @@ With syncs of 4 s at all hubs and the home hub killed, nothing was offered for 4
 
 ## Cause
 
-By reading: a counter needs a local and a remote sync, which exceeds the fixed `STALL_TIMEOUT` of 8 s
-(`hub/src/views/rollback_guard.rs:29`). An acting primary then resigns (`roles.rs:256`). The home hub is exempt.
+A counter needs a local and a remote sync, and each can wait for an earlier one. That exceeded the fixed `STALL_TIMEOUT` of 8 s
+(`hub/src/views/rollback_guard.rs`). An acting primary then resigned, and so did its successor. The home hub is exempt.
 
 ## Fix
 
-One attempt was withdrawn. It made the stall timeout twice the duration of the previous counter, from 8 s to 64 s. A counter of
-over 8 s was followed by another, so that a healed partition left no long timeout behind.
-
-No gain could be shown, because the test passed in five of five runs both with and without the change. In four concurrent runs of
-each on a loaded machine, it took 29, 33, 37 and 78 s without the change (a release build), and 39, 88, 127 and 149 s with it (an
-unoptimized build). The additional counters may have kept the slow disks busy, and a hub's first slow counter still counted as a
-stall. Neither was verified.
-
-A fix first needs a scenario that fails in every run, for example in the simulator. The cause above is still unconfirmed.
+While the links to a majority of its group work, a hub waits 24 s for its counter, which is the failure detector's longest timeout for a busy member.
+Without such a majority it still resigns after 8 s.
 
 ## Tests
 
-`tests/regressions/test_resource_faults.py`: `test_failover_with_slow_syncs_delivers_a_message` (expected to fail, but it often
-passes).
+In `crates/sim/tests/scripted/views.rs`: `acting_primary_with_slow_syncs_delivers_without_resigning`. Without the fix, five of its eight messages with syncs of 5 and 6 s
+were not offered within 400 s. With it, each takes 40 to 75 s. `failover_completes_with_slow_syncs` and `test_failover_with_slow_syncs_delivers_a_message`
+in `tests/regressions/test_resource_faults.py` use syncs of 4 s.
 
 ## Cost
 
-None.
+An acting primary whose own group has a majority of reachable hubs with stalled disks resigns 16 s later. Syncs of over 6 s were not tested, and can exceed
+both this timeout and that of a vote.
 
-## Remaining
+## Failed attempts and wrong guesses
 
-With slow syncs, each acting primary resigns before it delivers.
+The first attempt made the timeout twice the duration of the previous counter, and sent further counters to lower it again. A hub's first slow counter still counted as a stall.
+It was withdrawn because the test on real processes passed with and without it. Syncs of 4 s are at the limit: in the simulator they cause view changes, but mail still arrives.

@@ -1,6 +1,6 @@
 # 28.5 A home hub with a wrong clock keeps agents that it cannot attach
 
-State: partly fixed
+State: fixed
 
 ## Found by
 
@@ -22,16 +22,18 @@ A hub whose clock is over `max_clock_skew` ahead of most reported clocks, and of
 full disk: it resigns, starts no failback, takes over no other group and is the last choice as a backup. The rejections of rounds
 were not used, because a hub that has resigned would lose that evidence.
 
+So does a hub whose clock is that far behind most of all clocks, its own included. Only the reports that were ahead on their arrival count, since after a backward step of all
+clocks the earlier ones appear to be ahead too. Counting the hub's own clock keeps three correct hubs of six from yielding to three fast ones.
+
 ## Tests
 
-`tests/regressions/test_resource_faults.py`: `test_home_hub_with_a_fast_clock_leaves_its_agents_to_the_backup`.
-`test_home_hub_that_starts_with_a_slow_clock_leaves_its_agents_to_the_backup` is expected to fail.
+In `tests/regressions/test_resource_faults.py`: `test_home_hub_with_a_fast_clock_…` and `test_home_hub_that_starts_with_a_slow_clock_…`.
+In `crates/sim/tests/scripted/views.rs`: `home_hub_whose_clock_steps_back_…` and `backward_step_of_all_clocks_…`.
 
 ## Cost
 
-One pass over the peers' clocks in each step.
+One pass over the peers' clocks in each step. A running hub notices a backward step only once its background pulls have reached most peers. Each group pulls about every 20 s.
 
-## Remaining
+## Failed attempts and wrong guesses
 
-A hub whose clock is behind stays primary. Peers report their clocks only during a catch-up, so after a backward step of all
-clocks every hub would consider itself behind, and none would take over. A fix needs periodic reports. That was not tried.
+A slow clock was first thought to need a new periodic report. The summaries of the background pulls already are one.

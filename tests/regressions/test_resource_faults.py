@@ -123,7 +123,6 @@ def test_routine_rotation_during_a_full_disk_blocks_no_later_retry(cluster):
     assert_promise(result.returncode == 0, result.stderr)
 
 
-@pytest.mark.known_bug("28.4")
 def test_failover_with_slow_syncs_delivers_a_message(cluster):
     sender, recipient, address = start_pair(cluster, 6)
     home_hub = cluster.hubs[1]
@@ -150,7 +149,6 @@ def test_home_hub_with_a_fast_clock_leaves_its_agents_to_the_backup(cluster):
     assert_promise(recipient.receive_texts(30_000), recipient.get_agent("bob"))
 
 
-@pytest.mark.known_bug("28.5")
 def test_home_hub_that_starts_with_a_slow_clock_leaves_its_agents_to_the_backup(cluster):
     sender, recipient, address = start_pair(cluster, 6, clock_offset_file="clock-offset")
     hub = cluster.hubs[1]

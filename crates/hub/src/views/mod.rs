@@ -233,9 +233,9 @@ impl Views {
         self.members.values_mut().for_each(|member| member.advance_catch_up(context));
         self.clear_restore_marks(context, witness);
         self.flush_guard(context);
-        let is_clock_ahead = context.is_clock_ahead();
+        let is_clock_wrong = context.is_clock_wrong();
         for member in self.members.values_mut() {
-            if std::mem::replace(&mut member.roles.is_clock_ahead, is_clock_ahead) != is_clock_ahead
+            if std::mem::replace(&mut member.roles.is_clock_wrong, is_clock_wrong) != is_clock_wrong
             {
                 member.wakeup.request_flush();
             }

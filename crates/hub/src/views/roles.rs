@@ -28,8 +28,8 @@ pub(super) struct Roles {
     pub failed_backup: Option<HubId>,
     /// Whether this hub could confirm no report, because its own group stores no rollback counter.
     pub is_counter_stalled: bool,
-    /// Whether the cosigners would reject this hub's rounds, because its clock is ahead of theirs.
-    pub is_clock_ahead: bool,
+    /// Whether the cosigners would reject this hub's rounds, because its clock differs from theirs.
+    pub is_clock_wrong: bool,
     is_stopping: bool,
     handover: Handover,
     suspected_since: Option<Instant>,
@@ -157,7 +157,7 @@ impl Member {
         let has_capacity = self.group.cosigners.len() > 1
             && self.roles.has_nodes
             && !self.roles.is_counter_stalled
-            && !self.roles.is_clock_ahead
+            && !self.roles.is_clock_wrong
             && !context.io.store.is_disk_full();
         (self.hub == self.group.home || has_capacity) && !self.roles.is_stopping
     }
@@ -210,7 +210,7 @@ impl Member {
         let Some(view) = self.voter.votes.installed.filter(|view| view.number == number) else {
             return false;
         };
-        if context.io.store.is_disk_full() || self.roles.is_clock_ahead {
+        if context.io.store.is_disk_full() || self.roles.is_clock_wrong {
             return false;
         }
         let has_log = match &self.copy {
@@ -241,7 +241,7 @@ impl Member {
     }
 
     /// A primary that stops, whose disk is full or stalled, whose counter is stalled, or whose clock
-    /// is ahead, resigns. It serves until it is deposed.
+    /// is wrong, resigns. It serves until it is deposed.
     fn update_handover(&mut self, context: &mut Context) {
         let Some(primary) = &mut self.primary else {
             return self.roles.handover = Handover::Unneeded;
@@ -257,7 +257,7 @@ impl Member {
         });
         if !(self.roles.is_stopping
             || self.roles.is_counter_stalled
-            || self.roles.is_clock_ahead
+            || self.roles.is_clock_wrong
             || stalled_since.is_some()
             || context.io.store.is_disk_full())
         {

@@ -17,7 +17,7 @@ use zoweave_runtime::store::RestoreMark;
 use zoweave_runtime::{Store, Table};
 
 use super::Views;
-use super::failure_detector::{SUSPICION_TIMEOUTS, get_round_trip};
+use super::failure_detector::{BUSY_FACTOR, SUSPICION_TIMEOUTS, get_round_trip};
 use super::requests::Purpose;
 use super::voter::get_counter_value;
 use crate::{Context, Event, table_ids};
@@ -25,7 +25,8 @@ use crate::{Context, Event, table_ids};
 const COUNTER_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a counter that a confirmation awaits may take at the fastest members, beyond a round trip.
 const REQUIRED_COUNTER_TIMEOUT: Duration = Duration::from_millis(50);
-/// A counter that no majority stores within this time is stalled.
+/// A counter that no majority stores within this time is stalled. While the links to a majority work,
+/// its disks may only be slow, and it has [`BUSY_FACTOR`] times as long.
 const STALL_TIMEOUT: Duration = *SUSPICION_TIMEOUTS.end();
 /// With this many unreplicated counters, further batches share the next one.
 const MAX_REPLICATION_COUNT: usize = 32;
@@ -62,7 +63,8 @@ pub(super) struct RollbackGuard {
     /// The members that stored that counter first. With this hub they are a majority.
     fastest_members: Vec<HubId>,
     coalescer: Coalescer,
-    /// Whether the oldest replication has passed its `stall_time`.
+    stall_timeout: Duration,
+    /// Whether the oldest replication has exceeded `stall_timeout`.
     is_stalled: bool,
 }
 
@@ -74,7 +76,7 @@ struct Replication {
     replicas: Vec<HubId>,
     /// When the other members get the counter too.
     fallback_time: Option<Instant>,
-    stall_time: Instant,
+    started_at: Instant,
 }
 
 /// Returns the counter in a hub's store.
@@ -92,6 +94,7 @@ impl RollbackGuard {
             replicated_value: 0,
             fastest_members: Vec::new(),
             coalescer: Coalescer::default(),
+            stall_timeout: STALL_TIMEOUT,
             is_stalled: false,
         }
     }
@@ -149,9 +152,12 @@ impl RollbackGuard {
 
     pub fn next_timeout(&self) -> Option<Instant> {
         let fallback_times = self.replications.iter().filter_map(|open| open.fallback_time);
-        let stall_time =
-            self.replications.front().filter(|_| !self.is_stalled).map(|open| open.stall_time);
+        let stall_time = self.get_stall_time().filter(|_| !self.is_stalled);
         fallback_times.chain(stall_time).chain(self.get_write_time()).min()
+    }
+
+    fn get_stall_time(&self) -> Option<Instant> {
+        self.replications.front().map(|open| open.started_at + self.stall_timeout)
     }
 
     fn get_write_time(&self) -> Option<Instant> {
@@ -177,7 +183,11 @@ impl Views {
             guard.phase = Phase::Replicated;
         }
         let now = context.io.now.monotonic;
-        guard.is_stalled = guard.replications.front().is_some_and(|open| open.stall_time <= now);
+        let responsive =
+            own.group.cosigners.iter().filter(|hub| context.links.is_responsive(**hub));
+        let reaches_majority = own.is_majority(own_count + responsive.count());
+        guard.stall_timeout = STALL_TIMEOUT * if reaches_majority { BUSY_FACTOR } else { 1 };
+        guard.is_stalled = guard.get_stall_time().is_some_and(|time| time <= now);
         for member in self.members.values_mut() {
             // In the hub's own group, a view change would need the same majority.
             let is_stalled = guard.is_stalled && member.group.home != member.hub;
@@ -214,7 +224,7 @@ impl Views {
                 recipients,
                 replicas,
                 fallback_time,
-                stall_time: now + STALL_TIMEOUT,
+                started_at: now,
             });
             guard.coalescer.record_batch(Spacing::fixed(COUNTER_INTERVAL), now, 1);
         }

@@ -114,7 +114,7 @@ impl Member {
     pub fn describe_voter(&self, context: &Context, guard: &RollbackGuard) -> VoterStatus {
         let can_store_reports = guard.may_store_reports()
             && !self.roles.is_counter_stalled
-            && !self.roles.is_clock_ahead
+            && !self.roles.is_clock_wrong
             && !context.io.store.is_disk_full();
         VoterStatus {
             catch_up_count: self.voter.catch_up_count,

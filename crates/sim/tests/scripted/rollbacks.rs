@@ -31,7 +31,7 @@ pub fn store_message(simulation: &mut Simulation, alice: &Agent, bob: &Agent) ->
     message
 }
 
-fn process_message(simulation: &mut Simulation, message: MessageIndex) {
+pub fn process_message(simulation: &mut Simulation, message: MessageIndex) {
     simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
     simulation.assert_delivered(message);
     simulation.run_for(SETTLE_TIME);
@@ -72,7 +72,7 @@ fn drop_node_reports(simulation: &mut Simulation) {
 }
 
 /// Returns the primary and the backup of the latest view of bob's group that a running hub knows.
-fn find_view_hubs(simulation: &mut Simulation) -> [Host; 2] {
+pub fn find_view_hubs(simulation: &mut Simulation) -> [Host; 2] {
     let hubs: Vec<_> = (0..6).filter(|&hub| simulation.is_running(Host::Hub(hub))).collect();
     let home = simulation.hub_id(1);
     let statuses = hubs.into_iter().flat_map(|hub| simulation.get_hub_status(hub).views);
@@ -135,6 +135,49 @@ fn running_node_reveals_a_rollback_of_both_hubs() {
 #[should_panic(expected = "bug 4.9: ")]
 fn rollback_of_both_hubs_is_detected_without_a_running_node() {
     assert!(is_rollback_of_two_hubs_detected(true), "bug 4.9: the handler ran twice");
+}
+
+#[test]
+#[should_panic(expected = "bug 4.9: ")]
+fn rollback_of_every_host_is_detected() {
+    let (mut simulation, alice, bob) = start_pair(2);
+    let message = store_message(&mut simulation, &alice, &bob);
+    let backups =
+        Vec::from_iter(simulation.hosts().map(|host| (host, simulation.take_backup(host))));
+    process_message(&mut simulation, message);
+    assert!(
+        is_restore_detected(simulation, backups, &bob, message),
+        "bug 4.9: the handler ran twice"
+    );
+}
+
+#[test]
+fn counter_from_before_a_restore_causes_no_recovery_after_a_later_power_loss() {
+    for has_mark in [false, true] {
+        let (mut simulation, alice, bob) = start_pair(2);
+        let backups = [Host::Hub(0), HOME].map(|hub| (hub, simulation.take_backup(hub)));
+        (0..50).for_each(|_| _ = deliver_message(&mut simulation, &alice, &bob));
+        simulation.run_for(SETTLE_TIME);
+        simulation.hosts().for_each(|host| simulation.stop_host(host, StopKind::Kill));
+        for (hub, backup) in backups {
+            simulation
+                .restore_host(hub, &if has_mark { backup.with_restore_mark() } else { backup });
+        }
+        simulation.run_for(SETTLE_TIME * 5);
+        // The hubs learn of an unmarked restore only from these nodes, after their catch-up.
+        if !has_mark {
+            simulation.start_stopped_hosts();
+        }
+        let node = simulation.add_node(1);
+        simulation.start_host(Host::Node(node));
+        let carol = simulation.create_agent(node, "carol");
+        deliver_message(&mut simulation, &carol, &carol);
+        simulation.run_for(SETTLE_TIME);
+
+        simulation.hosts().for_each(|host| simulation.stop_host(host, StopKind::PowerLoss));
+        simulation.start_stopped_hosts();
+        assert_eq!(wait_for_fence(&mut simulation, &carol), 0, "has_mark={has_mark}");
+    }
 }
 
 fn is_rollback_of_majority_detected(are_counters_dropped: bool) -> bool {

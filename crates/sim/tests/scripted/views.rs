@@ -7,6 +7,7 @@ use zoweave_protocol::mutation::{Rule, assert_rule_is_needed};
 use zoweave_protocol::wire::view::{ViewBody, ViewRequest};
 use zoweave_sim::{FrameAction, Host, Simulation, StopKind};
 
+use crate::rollbacks::find_view_hubs;
 use crate::session_log::{
     HOME, deliver_message, find_backup, get_view, has_installed_successor, list_other_hubs,
     start_pair,
@@ -148,4 +149,63 @@ fn remaining_majority_takes_over_from_a_paused_primary_and_backup() {
         let latency = deliver_message(&mut simulation, &bob, &bob);
         assert!(latency < SECOND * 9 / 2, "{latency:?}");
     }
+}
+
+#[test]
+fn acting_primary_with_slow_syncs_delivers_without_resigning() {
+    for sync_seconds in [4, 5, 6] {
+        let (mut simulation, alice, bob) = start_pair(6);
+        simulation.stop_host(HOME, StopKind::Kill);
+        deliver_message(&mut simulation, &alice, &bob);
+        let ([primary, _], sync_latency) = (find_view_hubs(&mut simulation), sync_seconds * SECOND);
+        simulation.timing_mut().sync_latency = sync_latency..=sync_latency + SECOND / 10;
+        for _ in 0..4 {
+            let message = simulation.send_message(&alice, &bob, "slow");
+            let is_offered = simulation.run_until(25 * sync_latency, |simulation| {
+                simulation.history().count_handler_runs(message) > 0
+            });
+            assert!(is_offered, "sync_seconds={sync_seconds}");
+        }
+        assert_eq!(find_view_hubs(&mut simulation)[0], primary, "sync_seconds={sync_seconds}");
+    }
+}
+
+#[test]
+fn failover_completes_with_slow_syncs() {
+    let (mut simulation, alice, bob) = start_pair(6);
+    simulation.timing_mut().sync_latency = 4 * SECOND..=4 * SECOND + SECOND / 10;
+    deliver_message(&mut simulation, &alice, &bob);
+    simulation.stop_host(HOME, StopKind::Kill);
+    let message = simulation.send_message(&alice, &bob, "slow");
+    let start = simulation.now();
+    assert!(simulation.run_until(300 * SECOND, |simulation| {
+        simulation.history().count_handler_runs(message) > 0
+    }));
+    println!("latency={:?}", simulation.now().duration_since(start));
+}
+
+#[test]
+fn home_hub_whose_clock_steps_back_leaves_its_agents_to_the_backup_until_the_correction() {
+    let (mut simulation, alice, bob) = start_pair(6);
+    simulation.set_clock_offset(HOME, -600_000);
+    simulation.run_for(120 * SECOND);
+    assert_ne!(find_view_hubs(&mut simulation)[0], HOME);
+    simulation.restart_host(Host::Node(bob.node), StopKind::Graceful);
+    deliver_message(&mut simulation, &alice, &bob);
+
+    simulation.set_clock_offset(HOME, 0);
+    simulation.run_for(30 * SECOND);
+    assert_eq!(find_view_hubs(&mut simulation)[0], HOME);
+}
+
+#[test]
+fn backward_step_of_all_clocks_causes_no_view_change_and_prevents_none() {
+    let (mut simulation, ..) = start_pair(6);
+    let first_view = get_view(&mut simulation);
+    simulation.hosts().for_each(|host| simulation.set_clock_offset(host, -600_000));
+    simulation.run_for(2 * SECOND);
+    assert!(!has_installed_successor(&simulation, first_view));
+    simulation.stop_host(HOME, StopKind::Kill);
+    simulation.run_for(2 * SECOND);
+    assert!(has_installed_successor(&simulation, first_view));
 }
