@@ -27,6 +27,7 @@ of the secret was restored too. Two noticed events at one number always need suc
 
 A forgotten name yields the same keys again. So a restored node gives no proof for a new agent either, until another agent has attached or the operator
 has given a bound. It stores that bound per secret, and repeats as many rotations for each later agent (`creating_a_forgotten_agent_again_revives_no_key`).
+An emptied node counts as restored as soon as its group lists one of its agents (`creating_a_forgotten_agent_on_an_empty_node_revives_no_key`).
 
 ## Tests
 
@@ -60,6 +61,9 @@ It now restores both nodes with either hub, in two cases, with the same assertio
 
 ## Remaining
 
-If a node is restored without any agent, and its restored group has forgotten one, creating that name again yields its first key, even a revoked one
-(`creating_a_forgotten_agent_on_an_empty_node_revives_no_key`). If the group knows none of the node's agents, every disk equals that of a new node. If it
-knows some, the node could wait for the bound; that was not built.
+If a node is restored without any agent, and its restored group has forgotten all of them, creating one of those names again yields its first key, even a revoked one
+(`creating_the_only_agent_of_a_forgotten_node_revives_no_key`, expected to fail).
+
+In history A, the node and the hubs are backed up at time T, before the node's first agent, and are later restored. In B, the node also creates and rotates an agent
+in between. All disks and frames are equal afterwards. In A the creation must succeed with the name's first key, and in B that key must get no notice.
+Only the operator knows the difference, and a new secret avoids the case. Demanding a bound in A too was tried, as described above.

@@ -22,11 +22,14 @@ of the old cosigners, would make two dead hubs of five irremovable.
 If `m` is even, `r` cosigners are a threshold of a version with one hub less. So a restored home hub and `r` restored cosigners are a group restore,
 and a restored cosigner needs `t` intact members. A home hub stays `Restored`, across restarts, until its version is confirmed.
 
+The home hub may have missed the change altogether. Until a cosigner reports that it has signed that version as settled, a node therefore takes an event for
+stored only at a threshold of the previous cosigners too, or at all that remain of them (`node/src/identity/cosigners.rs`).
+
 ## Tests
 
 In `crates/sim/tests/scripted/identity/group_restores.rs`: `hubs_with_an_old_federation_file_wait_…`.
 
-Also `majority_with_an_old_federation_file_…`, and the expected failure `rotation_under_a_version_that_the_home_hub_missed_…`.
+Also `majority_with_an_old_federation_file_…`, and both tests `rotation_under_a_version_that_the_home_hub_…`.
 
 ## Cost
 
@@ -34,7 +37,11 @@ Among five hubs, a restored one waits for all other cosigners, unless the home h
 
 A restore of two of three hubs, or three of five, is a group restore for those hubs too. Among three hubs, a restored cosigner waits for the home hub.
 
+After a change of its group during the home hub's absence, an emergency rotation or a move can need one more cosigner. `SubmissionResult` has a new field.
+
 ## Failed attempts and wrong guesses
+
+The node first asked each current cosigner only once, and so never learned that the home hub had settled the change. `move_completes_once_an_unreachable_cosigner_is_replaced` failed.
 
 The new rule first also applied after a peer had supplied a later version of the group. The three tests in `former_cosigners.rs` then got no attach.
 
@@ -45,8 +52,7 @@ accepts it after those of the home hub and `r` cosigners. No other check excuses
 
 ## Remaining
 
-Among five hubs, the revoked key gets a notice if only two cosigners stored a removal and the rotation, one is restored and the other is away.
-The four reachable hubs then have the state of [15.3](15.3-single-restore-stops-five-hubs.md), which must be served. Confirming such a rotation only with the
-former threshold might help, and was not attempted.
+A revoked key may get a notice if restored or absent hubs lack two successive changes of its group, and the rotation's other holders are away. That follows from reading, since
+each quorum above covers one change. It was not reproduced, has no test, and there was no time for an attempt.
 
-By reading, the same can happen if restored hubs have lost two changes of a group, and a peer supplies only the first.
+A rotation whose command has timed out can still be lost with its holders, as in [4.8](4.8-shown-rotation-lost.md).

@@ -39,3 +39,5 @@ is expected to fail.
 In history A, a hub is cut off at time T and later restored to T. In B, an owner also shows it a rotation in between, and then stays offline. No frame
 left the partition, so every hub's disk is equal in both. In A the hub must renew the notice of that offline agent, and in B it must not. Waiting would not
 help: only the owner knows the difference, and it need never return. The command in B has not reported success, and the node repeats the rotation whenever it runs.
+
+The same holds for any set of holders that is too small to confirm the rotation, if each is restored or away. The reachable hubs then are a quorum that has no trace of it.

@@ -122,8 +122,15 @@ impl Lookup {
         }
         let is_current = witness.is_current_in(home);
         let needs_owner_proof = entry.is_some_and(|entry| witness.needs_owner_proof(home, &entry));
-        let result =
-            SubmissionResult { tag, outcome, tip, is_current, later_events, needs_owner_proof };
+        let result = SubmissionResult {
+            tag,
+            outcome,
+            tip,
+            is_current,
+            later_events,
+            needs_owner_proof,
+            home_settled_version: witness.get_home_settled_version(home),
+        };
         self.limiter.charge_reply(context, link, &result);
         result
     }

@@ -252,6 +252,13 @@ impl Witness {
             .is_some_and(|member| member.replica.needs_owner_proof(entry.login_marker))
     }
 
+    /// Returns the highest `settled_version` that `home` is known to have signed.
+    pub fn get_home_settled_version(&self, home: HubId) -> u32 {
+        let counters =
+            self.get_member(home).into_iter().flat_map(|member| member.replica.signed_counters());
+        counters.map(|signed| signed.counters.settled_version).max().unwrap_or(0)
+    }
+
     /// Whether this hub has yet to complete a round for `agent`.
     pub fn has_proposal(&self, agent: AgentId) -> bool {
         self.list_proposers().any(|proposer| proposer.has_proposal(agent))

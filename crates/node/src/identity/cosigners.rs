@@ -49,6 +49,19 @@ struct Replication {
     started_at: Instant,
     storing_cosigners: HashSet<HubId>,
     current_cosigners: HashSet<HubId>,
+    /// Whether a cosigner has reported that the home hub has `group_version`.
+    has_home_settled: bool,
+}
+
+impl Replication {
+    /// A home hub that has missed the group's change would use the previous quorums with a restored
+    /// cosigner. So until it has settled the change, the previous threshold must store `tip` too.
+    fn covers_home_version(&self, context: &Context) -> bool {
+        self.has_home_settled
+            || context.federation.get_group(self.home).is_none_or(|group| {
+                group.has_previous_threshold(|hub| self.storing_cosigners.contains(hub))
+            })
+    }
 }
 
 #[derive(Default)]
@@ -101,6 +114,7 @@ impl Cosigners {
                 started_at,
                 storing_cosigners,
                 current_cosigners,
+                has_home_settled: false,
             },
         );
         for &cosigner in &group.cosigners {
@@ -284,6 +298,12 @@ impl Identity {
         if result.is_current && result.needs_owner_proof {
             self.record_group_restore(&context.io.store, id);
         }
+        if let Some(replication) =
+            self.cosigners.replications.get_mut(&id).filter(|known| known.tip == tip)
+        {
+            replication.has_home_settled |=
+                result.home_settled_version >= replication.group_version;
+        }
         let controller = &self.keys[id];
         let is_departing = controller.departure().is_some();
         let next_event = match (result.outcome, result.tip) {
@@ -301,7 +321,11 @@ impl Identity {
             // A departing agent learns of later events from its new hub.
             (SubmissionOutcome::Stored, Some(stored)) if stored == tip || is_departing => {
                 self.count_cosigner(context, hub, request, result.is_current);
-                if result.is_current {
+                // Only a repeated request shows that the home hub has settled meanwhile.
+                let replication = self.cosigners.replications.get(&id);
+                if result.is_current
+                    && replication.is_none_or(|known| known.covers_home_version(context))
+                {
                     return;
                 }
                 first_event
@@ -349,14 +373,15 @@ impl Identity {
         replication.storing_cosigners.insert(hub);
         replication.current_cosigners.extend(is_current.then_some(hub));
         let cosigner_count = replication.storing_cosigners.len();
+        let is_removed = context.federation.get_hub(home).is_none();
         let has_quorum = (cosigner_count >= group.threshold()
+            && replication.covers_home_version(context)
             && replication.current_cosigners.len() >= group.read_quorum())
-            || (context.federation.get_hub(home).is_none()
-                && cosigner_count >= count_remaining_cosigners(context, &group));
+            || (is_removed && cosigner_count >= count_remaining_cosigners(context, &group));
         if has_quorum {
             self.cosigners.replications.swap_remove(&id);
         }
-        if context.federation.get_hub(home).is_none() && self.keys.may_have_moved(context, id) {
+        if is_removed && self.keys.may_have_moved(context, id) {
             return;
         }
         let controller = &mut self.keys[id];

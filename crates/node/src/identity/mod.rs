@@ -234,8 +234,13 @@ impl Identity {
     }
 
     pub(crate) fn add_agent(&mut self, context: &mut Context, agent: keys::NewAgent) {
+        // Only a listed agent tells an emptied store from that of a new node.
+        let reveals_restore = agent.recovery_cause.is_some() && self.keys.iter().next().is_none();
         if let Some(controller) = self.keys.add_agent(context, agent) {
             self.sessions.add_agent(controller, Default::default());
+            if reveals_restore {
+                owner_proofs::mark_restore_unchecked(&mut context.io.store);
+            }
         }
     }
 

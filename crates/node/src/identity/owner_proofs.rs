@@ -46,7 +46,7 @@ pub(super) fn apply_restore_mark(store: &mut Store, keys: &Keys) {
         RESTORE_MARK.clear(store);
         // A new federation that starts from its secrets alone also looks restored, and must work.
         if keys.iter().next().is_some() {
-            store.put(&UNCHECKED_RESTORE, &(), &());
+            mark_restore_unchecked(store);
         }
         keys.iter().for_each(|controller| mark_restored_log(store, controller.id()));
     }
@@ -67,6 +67,10 @@ pub(crate) fn raise_rotation_bound(store: &mut Store, owner_tag: OwnerTag, bound
     if store.get(&ROTATION_BOUNDS, &owner_tag) < Some(bound) {
         store.put(&ROTATION_BOUNDS, &owner_tag, &bound);
     }
+}
+
+pub(super) fn mark_restore_unchecked(store: &mut Store) {
+    store.put(&UNCHECKED_RESTORE, &(), &());
 }
 
 pub(super) fn mark_restore_checked(store: &mut Store) {

@@ -160,6 +160,15 @@ impl Group {
         compute_read_quorum(self.previous_cosigners.len()).max(self.read_quorum())
     }
 
+    /// Whether `t` of the cosigners before the group's last change satisfy `is_holder`, or all that
+    /// remain of them. A read quorum of that version then includes one.
+    pub fn has_previous_threshold(&self, is_holder: impl Fn(&HubId) -> bool) -> bool {
+        let remaining =
+            || self.previous_cosigners.iter().filter(|hub| self.cosigners.contains(hub));
+        let threshold = compute_threshold(self.previous_cosigners.len()).min(remaining().count());
+        remaining().filter(|hub| is_holder(hub)).count() >= threshold
+    }
+
     /// The cosigner that the group's last change removed. Until that change is settled, it can be
     /// the only hub that still stores a witnessed fact.
     pub fn former_cosigner(&self) -> Option<HubId> {

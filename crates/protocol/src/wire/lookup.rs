@@ -152,6 +152,8 @@ pub struct SubmissionResult {
     pub later_events: Vec<KeyEvent>,
     /// A group restore has followed the agent's last login, so the group may lack events after `tip`.
     pub needs_owner_proof: bool,
+    /// The highest `settled_version` that the home hub has signed. It may have missed any later version.
+    pub home_settled_version: u32,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -252,6 +254,7 @@ impl SubmissionResult {
             is_current: false,
             later_events: Vec::new(),
             needs_owner_proof: false,
+            home_settled_version: 0,
         }
     }
 }

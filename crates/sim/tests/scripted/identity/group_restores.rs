@@ -1,8 +1,9 @@
 //! Restores of so many members of a group that all holders of a rotation may have lost it.
 
 use zoweave_protocol::federation::FederationChange;
+use zoweave_protocol::wire::group::{GroupBody, GroupReply};
 use zoweave_protocol::wire::lookup::{AnswerStatus, Query, QueryMode};
-use zoweave_protocol::wire::{BroadcastFrame, LookupFrame};
+use zoweave_protocol::wire::{BroadcastFrame, GroupFrame, LookupFrame};
 
 use super::*;
 use crate::federation_changes::publish_change;
@@ -331,25 +332,44 @@ fn rotation_from_a_catch_up_is_published_if_no_neighbor_has_its_bulletin() {
     assert_eq!(simulation.get_hub_status(1).broadcast.new_event_count, 1);
 }
 
-#[test]
-#[should_panic(expected = "bug 4.4: a replaced key has a notice")]
-fn creating_a_forgotten_agent_on_an_empty_node_revives_no_key() {
-    let (mut simulation, ..) = start_with_stopped_owner(2);
-    let backups = take_backups(&mut simulation, &[0, 1], true);
-    simulation.start_host(NODE);
+/// Empties the node, restores both hubs to before `carol`, and creates that name again.
+fn create_forgotten_agent_on_empty_node(simulation: &mut Simulation) -> Agent {
+    let backups = take_backups(simulation, &[0, 1], true);
+    simulation.start_stopped_hosts();
     let carol = simulation.create_agent(0, "carol");
     simulation.rotate_agent(&carol, RotateRequest::default());
     simulation.restore_disk(NODE, &Backup::default().with_restore_mark());
-    restore_together(&mut simulation, &backups);
+    restore_together(simulation, &backups);
     simulation.start_host(NODE);
     simulation
         .submit_command(0, IdentityCommand::Create { names: vec![carol.name.clone()], wait: WAIT });
     simulation.run_for(WAIT);
     assert_ne!(
-        get_noticed_number(&mut simulation, &carol),
+        get_noticed_number(simulation, &carol),
         Some(0),
         "bug 4.4: a replaced key has a notice"
     );
+    carol
+}
+
+#[test]
+fn creating_a_forgotten_agent_on_an_empty_node_revives_no_key() {
+    let (mut simulation, alice, _) = start_with_stopped_owner(2);
+    let carol = create_forgotten_agent_on_empty_node(&mut simulation);
+
+    let agents = vec![alice.name];
+    let command =
+        IdentityCommand::RecoverLostRotations { agents, lost_rotation_count: 1, wait: WAIT };
+    call_for_agent(&mut simulation, 0, command).unwrap();
+    simulation.wait_for_state(&carol, AgentState::Attached);
+    assert_eq!(get_noticed_number(&mut simulation, &carol), Some(2));
+}
+
+#[test]
+#[should_panic(expected = "bug 4.4: a replaced key has a notice")]
+fn creating_the_only_agent_of_a_forgotten_node_revives_no_key() {
+    let options = Options { hub_count: 2, node_hubs: vec![0, 1], ..Options::default() };
+    create_forgotten_agent_on_empty_node(&mut Simulation::start(options));
 }
 
 #[test]
@@ -435,7 +455,6 @@ fn majority_with_an_old_federation_file_revives_no_key_in_any_start_order() {
 }
 
 #[test]
-#[should_panic(expected = "bug 4.6: the revoked key has a notice")]
 fn rotation_under_a_version_that_the_home_hub_missed_survives_one_restore() {
     let (mut simulation, alice, _) = start_with_stopped_owner(5);
     let backups = take_backups(&mut simulation, &[1], true);
@@ -444,16 +463,40 @@ fn rotation_under_a_version_that_the_home_hub_missed_survives_one_restore() {
     let base = simulation.federation().file().clone();
     publish_change(&mut simulation, 1, &base, FederationChange::RemoveHubs(vec!["hub4".into()]));
     simulation.run_for(WAIT);
-    rotate_and_stop(&mut simulation, &alice, 1);
-    simulation.hosts().for_each(|peer| simulation.cut_links(Host::Hub(2), peer));
+    simulation.start_host(NODE);
+    simulation.run_for(5 * SECOND);
+    let rotation = simulation.submit_rotation(&alice, EMERGENCY);
+    simulation.run_for(2 * WAIT);
+    assert!(!simulation.is_request_finished(rotation), "two cosigners have confirmed the rotation");
+    for hub in list_hubs(&[0, 4]) {
+        simulation.hosts().for_each(|peer| simulation.cut_links(hub, peer));
+        simulation.stop_host(hub, StopKind::Kill);
+    }
+    simulation.heal_partitions();
+    simulation.run_for(WAIT);
+    let info = simulation.get_agent_info(&alice);
+    assert_eq!((info.tip.sequence_number, info.cosigner_count), (1, 3));
+
+    simulation.stop_host(NODE, StopKind::Kill);
     simulation.stop_host(Host::Hub(2), StopKind::Kill);
     restore_together(&mut simulation, &backups);
+    list_hubs(&[0, 4]).into_iter().for_each(|hub| simulation.start_host(hub));
     simulation.run_for(simulation.settings().notice_ttl);
-    assert_ne!(
-        get_noticed_number(&mut simulation, &alice),
-        Some(0),
-        "bug 4.6: the revoked key has a notice"
-    );
+    assert_ne!(get_noticed_number(&mut simulation, &alice), Some(0));
+}
+
+#[test]
+fn rotation_under_a_version_that_the_home_hub_has_settled_needs_only_its_threshold() {
+    let (mut simulation, alice, _) = start_with_stopped_owner(5);
+    simulation.start_host(NODE);
+    let base = simulation.federation().file().clone();
+    publish_change(&mut simulation, 1, &base, FederationChange::RemoveHubs(vec!["hub4".into()]));
+    simulation.run_for(WAIT);
+    list_hubs(&[0, 3, 4]).into_iter().for_each(|hub| simulation.stop_host(hub, StopKind::Kill));
+    let start = simulation.now();
+    let info = simulation.rotate_agent(&alice, EMERGENCY);
+    assert_eq!((info.tip.sequence_number, info.cosigner_count), (1, 2));
+    assert!(simulation.now() < start + WAIT);
 }
 
 #[test]
@@ -472,5 +515,40 @@ fn rotation_that_only_a_partitioned_hub_was_shown_survives_its_restore() {
         get_noticed_number(&mut simulation, &alice),
         Some(0),
         "bug 4.8: a shown rotation is lost"
+    );
+}
+
+#[test]
+#[should_panic(expected = "bug 7.14: the revoked key has a notice")]
+fn rotation_that_a_dishonest_cosigner_omits_survives_two_restores() {
+    let (mut simulation, alice, _) = start_with_stopped_owner(6);
+    let backups = take_backups(&mut simulation, &[0, 1], true);
+    list_hubs(&[4, 5]).into_iter().for_each(|hub| simulation.isolate_host(hub));
+    rotate_and_stop(&mut simulation, &alice, 1);
+    simulation.set_frame_filter(|sender, _, frame| {
+        match frame {
+            _ if sender != Host::Hub(3) => {}
+            Frame::Broadcast(_) => return FrameAction::Drop,
+            Frame::Group(GroupFrame {
+                body:
+                    GroupBody::Reply(
+                        GroupReply::Corrections(updates)
+                        | GroupReply::Fetched { updates, .. }
+                        | GroupReply::Logs(updates),
+                    ),
+                ..
+            }) => updates.clear(),
+            _ => {}
+        }
+        FrameAction::Deliver
+    });
+    simulation.hosts().for_each(|peer| simulation.cut_links(Host::Hub(2), peer));
+    simulation.stop_host(Host::Hub(2), StopKind::Kill);
+    restore_together(&mut simulation, &backups);
+    simulation.run_for(6 * WAIT);
+    assert_ne!(
+        get_noticed_number(&mut simulation, &alice),
+        Some(0),
+        "bug 7.14: the revoked key has a notice"
     );
 }
