@@ -42,5 +42,8 @@ The rollback in place was first taken for a case without a fix. The hub's own di
 
 A recipient that has not seen a rotation can still get mail under the revoked key, until its notice expires, if its hub lost the
 rotation and every hub that it merges has missed it too. That takes a restore at which two thirds of the neighbors lack it, or a rollback in place
-during a partition before any counter that covers the rotation has reached the hubs on its side. In both, every reachable disk equals that of a history in which
-the hub never got the rotation, and in which it must deliver.
+during a partition before any counter that covers the rotation has reached the hubs on its side.
+
+In history A, the rotation's holders are cut off before its bulletin leaves them, and the hub then crashes, or is restored, at time T. In B, the hub alone gets the bulletin after T, before the same
+partition, and returns to T. Its disk and all frames that it gets are equal. In A it must deliver, since it and the hubs that it reaches cannot know of any rotation, and in B it must not.
+Waiting in both would stop all mail for up to `notice_ttl` after each restore while one neighbor is dead, and after each crash in a partition.

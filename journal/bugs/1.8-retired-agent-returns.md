@@ -42,4 +42,9 @@ restored before it had fetched that version.
 
 If a hub is removed with `--abandon-agents`, and all its former cosigners and the node's whole directory, `secrets/` included, are then restored to before two or
 more rotations of an abandoned agent, `move --without-old-hub` forks its log (`forced_move_follows_the_rotations_that_the_journal_has_lost_too`).
-Every disk that the node can ask then equals that of a history without those rotations, in which the move must succeed. Only a peer's pin or the operator knows more.
+
+In history A, the node and the cosigners are backed up at time T, the hub is removed, and they are restored. In B, the agent also rotates twice after T, and the broadcast's retention passes.
+The node's directory and the disks of all remaining hubs are then equal. In A the move must succeed, and the same events fork the log in B. No fixed number of ordinary rotations before the move helps,
+since B can have more. Only a peer's pin or the operator knows more, and a peer need never connect.
+
+The proof does not cover the time in which hubs outside the group still retain the rotations' bulletins. The node does not ask them, and there was no time to try that.

@@ -40,4 +40,10 @@ The first attempt noted the hubs at which an agent could get no link. An agent i
 ## Remaining
 
 After a directory's restore to before a move, creating a later agent's name yields a second identity if most of the old group was restored to
-before the move too, and no login has shown it. The node and the hubs that it reads then equal those of a history without the move.
+before the move too, and no login has shown it.
+
+In history A, the node and its group are restored to time T, and another hub is down for good. In B, the node has also moved to that hub after T and created an agent, and the new hub's cosigners
+are among the restored ones. All running processes have equal disks. In A the creation must succeed, and in B it must not. The expected failure is history B.
+
+The proof does not cover a new group that is intact and reachable. After a group restore, a node could ask every group for its agents before it creates one. That would show its owner tag to all hubs,
+and have every node of the group dial each of them. There was no time to try it.

@@ -31,6 +31,8 @@ About two bytes in each encoded version.
 
 ## Remaining
 
-A message whose claim was already confirmed at the snapshot is offered again if the snapshot resumes within 30 s. No fix exists: a process that
-is paused between the confirmation and the offer has the same memory and inputs as one that is snapshotted there and resumed after the offer.
-Asking the hub again before the offer would only move that point. A history that repeats with identical clock readings is not detected either.
+A message whose claim was already confirmed at the snapshot is offered again if the snapshot resumes within 30 s.
+
+No fix exists. In history A, the process is paused just before the instruction that offers the message, and resumes. In B, it is snapshotted there, offers the message, and resumes from the snapshot at the same time.
+Its memory, clocks and inputs are equal. In A it must offer the message, and in B it must not. Asking the hub again before the offer would only move that point.
+A history that repeats with identical clock readings is not detected either.

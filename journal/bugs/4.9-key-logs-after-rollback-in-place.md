@@ -35,3 +35,9 @@ A revoked key gets a notice if the signers are rolled back in place, and no reac
 In one history, four hubs lose power at time T. In the other, they are snapshotted and partitioned at T, sign a rotation, and are rolled back,
 while the owner stays offline. All six disks are equal in both, since the two survivors got no frame after T. In the first, the login with the
 old key comes from the owner's node without its offline secret, and must succeed.
+
+An unreachable survivor changes nothing. Add to both histories a peer that goes offline for good, in the second with the pin. Every frame that the hubs get is still equal,
+and the first history must still succeed, so each wait for evidence must end. A restarted node has forgotten its counters.
+[Storing them](4.9-session-log-of-a-rolled-back-majority.md#failed-attempts-and-wrong-guesses) was tried and withdrawn.
+
+The same holds if the hubs know of their restore, but the node with the secret is rolled back in place. It then equals a node that never rotated, whose owner proof must release the agent.

@@ -22,9 +22,9 @@ None. These arguments are not model-checked.
 
 - Three restarts: safety rules out a fix. In history A, the three hubs crash at time T. In B, they sign a rotation with the fourth while the other two are cut
   off, and are rolled back to T. The five running hubs have equal disks, and in B only the absent one has the rotation.
-- A rotation in a failover: every notice has the home hub's signature, and only that hub has its key. It cannot sign in advance, since the new tip
-  does not exist yet, and would then be a valid notice for a key that it has not seen. Notices by cosigners alone would let three of them vouch for a revoked key
-  against an honest home hub. That is another trust model, and was not built. `agent move` ends the wait.
+- A rotation in a failover: a recipient relies on the home hub's signature even if the cosigners are dishonest or rolled back. In history A, the home hub is down, and three cosigners vouch for a new tip.
+  In B, the home hub has since stored the emergency rotation that revokes that tip, and three such cosigners vouch for it anyway. A recipient that reaches neither the home hub nor the bulletin gets the same bytes.
+  It must refuse them in B, and so in A. The hub cannot sign in advance, since the tip does not exist yet. Only a weaker trust model would allow a fix, and none was built. `agent move` ends the wait.
 - Three hubs: one dishonest hub rules out a fix. In history A, cosigner Y is down, and the honest home hub asks cosigner X to sign for a new agent. In B, X
   and Y are cut off from each other, and a dishonest home hub has had Y sign that agent's creation and its emergency rotation. X has the same disk and gets the same frames.
   If one cosignature sufficed, X would vouch for the revoked key in B.

@@ -38,7 +38,7 @@ In `crates/sim/tests/scripted`, each seen to fail without its fix. The limit on 
 - `keys/dishonest_hubs.rs`: `node_rejects_a_revoked_key_although_its_hub_hides_the_rotation`
 - `dishonest_members.rs`: `backup_without_space_keeps_no_claims_beyond_the_groups_quota`, `group_serves_again_after_a_promise_of_the_highest_admitted_number`
 
-The first three files also have the expected failures, for the first three items below.
+The first three files also have the expected failures, for the first three items below. The other items name theirs.
 
 ## Cost
 
@@ -50,7 +50,7 @@ watch lists, pushes their rotations, and sees the nodes' peers. None of this was
 
 An invitation's share was first half of the group's. Its test still filled the quota, because cosigners also store the notice of each rotation.
 
-A test of a hidden restore raised the version in the node's logins on their way to an honest hub. That caused no second processing, so it was dropped.
+A test of a hidden restore raised the version in the node's logins on their way to an honest hub. That caused no second processing, since the node notices a logged version that it never issued. The test now changes the verdict too.
 
 ## Replaced tests
 
@@ -63,15 +63,15 @@ Three tests of a node's own hub now also saw the standby's watch list. `consecut
 ## Remaining
 
 - Peers miss an emergency rotation after a flood from many agents of the same node, from a thousand owner tags, or from the home hub.
-  A hub cannot tell the victim from an invented agent. The fix is [a second revocation protocol](../security-review.md#a-home-hubs-flood).
+  The test floods from the same node, which other hubs cannot tell from a home hub that invents agents under its owner tag. A hub cannot tell the victim from an invented agent. The fix is [a second revocation protocol](../security-review.md#a-home-hubs-flood).
 - A group gets no notices if its home hub is dishonest, or has so much more space than its cosigners that it does not slow the flood. The daily allowances of very many agents fill the quota too, slowly.
 - A node accepts a revoked key that its hub hides, until it has watched that peer at the second hub. Waiting for that hub would stop mail while it is away,
   and a dishonest hub can withhold the tickets for it.
-- A handler runs twice if the primary hides its node's restore. The node would have to get each confirmation and verdict from the backup too. Not attempted, and no test.
+- A handler runs twice if the primary hides its node's restore. The node would have to get each confirmation and verdict from the backup too. Not attempted (`primary_cannot_hide_the_restore_of_its_node`).
 - A dishonest home hub and one dishonest cosigner get a notice for an old tip. Let cosigners A, B and the dishonest C sign a rotation. D and E cannot tell that from a history without the
-  rotation in which A and B are down, and there they must sign with C, since six hubs tolerate two failures. So no fix keeps that availability. No test.
-- A restored home hub misses a fact that a dishonest cosigner omits. It reads from C, D and E, and cannot tell the same two histories apart. No test.
+  rotation in which A and B are down, and there they must sign with C, since six hubs tolerate two failures. So no fix keeps that availability (`home_hub_and_one_cosigner_get_no_notice_for_a_revoked_key`).
+- A restored home hub misses a fact that a dishonest cosigner omits. It reads from C, D and E, and cannot tell the same two histories apart (`rotation_that_a_dishonest_cosigner_omits_survives_two_restores`).
 - A hub with a thief of the sender's memory causes a false `delivered`. A signature on each receipt would prevent that. With the key that a recovery
-  replaces, the thief has all that the lost process had, so the node cannot tell their deliveries apart. Not attempted, and no test.
-- A member that keeps sending promises stalls its group's views until it stops or is removed. Forwarded envelopes have no rate limit. False events can
-  end the link of a node that uses over 10,000 pins at once just after it connects. No test.
+  replaces, the thief has all that the lost process had, so the node cannot tell their deliveries apart. Not attempted (`primary_with_a_stolen_decryption_key_cannot_forge_a_delivery`; the first case has no test).
+- A member that keeps sending promises stalls its group's views until it stops or is removed (`group_serves_while_a_member_keeps_requesting_promises`). Forwarded envelopes have no rate limit. False events can
+  end the link of a node that uses over 10,000 pins at once just after it connects. Those two have no test.

@@ -19,9 +19,10 @@ traced.
 
 None. We examined keeping only the tip of an old log, and found that each bound breaks a promise:
 
-- **Pins.** Whether a key is revoked is at least one bit for each peer. A store of bounded size therefore has the same content for two histories that differ in one revocation.
-  It cannot ask the hubs instead, since the pin exists to detect a group that has lost or hides the rotation.
-- **Events.** A fork can begin at any sequence number, and its evidence needs the signed event of each branch there. The tip's digest detects the fork, but does not yield that signature.
+- **Pins.** Whether a key is revoked is at least one bit for each peer. With enough peers, a store of bounded size therefore has the same content after two histories, A and B, of which only B has shown it
+  some peer's revocation. That peer's group then loses or hides the rotation, and a message arrives under the old key with a valid notice. The node must accept it in A and refuse it in B.
+- **Events.** Two conflicting histories must always yield evidence, which needs the signed event of each branch at the fork. Let a node discard the event at sequence number `n`, let the other holders of its branch be restored,
+  and let a branch that forks at `n` arrive. The tip's digest can show a conflict, but nobody can produce the discarded signature. That holds for every `n`.
   After a restore of the peer's whole group or the removal of its hub, the node may hold the only copy.
 
 Dropping the attachments of old events would save only a constant factor. The ledger limits pins to their share of the disk, beyond which the node refuses peers' new events.

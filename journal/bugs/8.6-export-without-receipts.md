@@ -33,5 +33,6 @@ If a hub is removed before it has given its receipts, the exported log lacks the
 count of valid witness signatures as its reason (`export_has_the_receipts_of_a_hub_that_was_removed_while_away`).
 
 No fix exists within KERI. A move follows an ordinary event that still names the old hub as its only witness, and only that hub's key can sign its receipt.
-If that hub is away from before the event until its removal, no process ever holds the receipt. Omitting the ordinary event would let a restored node fork its
+If that hub is away from before the event until its removal, no process ever holds the receipt. Take history A, in which the hub is away, and B, in which it is running and the owner hides that event from it, and the hub is then removed in both.
+The exports have the same bytes. KERI requires that B's be invalid, so A's is too. Omitting the ordinary event would let a restored node fork its
 log. Accepting the log without the receipt would make `log verify` disagree with other KERI validators, and accept events that no witness has seen.

@@ -278,3 +278,24 @@ fn group_serves_after_requests_with_extreme_values() {
         assert!(get_serving_view(&mut simulation).is_some(), "seed {seed}");
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 7.14: the group stalls")]
+fn group_serves_while_a_member_keeps_requesting_promises() {
+    const LATENCY: Duration = Duration::from_millis(50);
+    let mut simulation = Simulation::start(Options::default());
+    let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
+    simulation.timing_mut().link_latency = LATENCY..=LATENCY;
+    let (home, key) = (simulation.hub_id(0), simulation.hub_id(DISHONEST_HUB).public_key());
+    let links = Vec::from_iter((0..DISHONEST_HUB).map(|hub| simulation.connect(hub, Some(key))));
+    let message = simulation.send_message(&bob, &alice, "hello");
+    for round in 0..600 {
+        let number = build_view(&simulation, round).number;
+        for &link in &links {
+            let body = ViewBody::Request(ViewRequest::Promise { number });
+            simulation.send_frame(link, ViewFrame { home, group_version: 1, request_id: 0, body });
+        }
+        simulation.run_for(LATENCY);
+    }
+    assert!(simulation.history().count_handler_runs(message) > 0, "bug 7.14: the group stalls");
+}

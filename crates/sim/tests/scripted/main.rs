@@ -5,6 +5,7 @@ mod checker;
 mod conditions;
 mod counterexamples;
 mod dishonest_members;
+mod dishonest_primaries;
 mod federation_changes;
 mod former_cosigners;
 mod health;
