@@ -1,6 +1,6 @@
 # 29.10 A rebuilt node misses the access list that it wrote under an agent's key
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -18,14 +18,15 @@ other list.
 
 ## Fix
 
-None was attempted. A rebuilt node could also read the lists of the keys with which it regains its agents.
+Without the secret, that agent cannot rotate. So a rebuilt or restored node reads the list of the keys that the recovery of its agent with
+the lowest id replaces (`contacts/agent_list.rs`). It stores that key with the recovery, withholds messages until a majority of the group
+has answered, and ignores the list if it is revoked. A node without a secret no longer derives its key from a retired agent, which never recovers.
 
 ## Tests
 
-Expected to fail: `test_rebuilt_node_regains_the_blocks_from_after_the_upgrade` in `tests/regressions/test_upgraded_secrets.py`.
-It needs a build of the earlier release.
+`test_rebuilt_node_regains_the_blocks_from_after_the_upgrade` in `tests/regressions/test_upgraded_secrets.py`, which needs a build of 0.1.
+`rebuilt_node_reads_the_list_of_an_agents_keys` in `crates/sim/tests/scripted/access_lists.rs`.
 
-## Remaining
+## Cost
 
-If a node of 0.1 was upgraded with its secret off the host, and no command has supplied the secret since, a node that is rebuilt
-from the secret alone lacks its access rules.
+One row, and a few more reads in a store's first recovery. Agents that are regained before that agent can receive messages before its list applies.

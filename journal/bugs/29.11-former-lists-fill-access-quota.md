@@ -1,6 +1,6 @@
 # 29.11 Former access lists fill the hub's quota, and later revocations reach no hub
 
-State: open
+State: partly fixed
 
 ## Found by
 
@@ -18,17 +18,21 @@ Only the hub's log reports the refusal.
 
 ## Fix
 
-None was attempted. A hub could evict an invitation's least recently read list, or a node could delete the rules of its former
-lists. Either changes what a restored node can still learn from a former list.
+On each link to a primary, the node writes its current list, and then deletes all but the latest 2,048 rules from each former list. An
+entry without ciphertext is a deletion. Revoked tokens and the entries that lead to the current list stay, so a restored node
+still gets all rules from that list.
 
 ## Tests
 
-Expected to fail: `test_former_lists_leave_space_for_a_later_block` in `tests/regressions/test_access_key_changes.py`.
+`test_former_lists_leave_space_for_a_later_block` in `tests/regressions/test_access_key_changes.py`.
+`deletion_spares_a_later_revision_and_other_writers` in `crates/hub/src/access_lists.rs`.
 
-With a debug build on a busy machine, the restored node takes over 30 s to exchange its three lists and attach. The test
-therefore waits up to 300 s for each start and rotation.
+## Cost
+
+A node that is restored to a revoked key, with its secret off the host, withholds only the messages that its own and those 2,048 rules block.
 
 ## Remaining
 
-Once a node's rules and revoked tokens, multiplied by its emergency rotations plus one, exceed 262,144, its hubs store no new
-block or revocation, and a restore of its whole directory undoes those.
+After about 80 emergency rotations with 100,000 rules, or fewer with thousands of revoked tokens, a node's hubs still store no new block or revocation until it gets a new invitation.
+
+Each former list keeps those rules and every revoked token.

@@ -20,13 +20,18 @@ reachable, that token lifted a block. The rule remained after `agent recover --a
 The restore mark remains until a majority has returned the list of the node's key, so named tokens get `unavailable` until then.
 A restored node also withholds all messages between a change of its key and that read.
 
+Once it has reached a hub, an emptied node without a key also refuses the default token's changes of contacts and rules. It has no agent
+that other calls could affect.
+
 ## Tests
 
-`test_revoked_token_lifts_no_block_at_an_emptied_node` in `tests/regressions/test_access_key_changes.py`.
+`test_revoked_token_lifts_no_block_at_an_emptied_node` and `test_replaced_default_token_changes_no_rule_at_an_emptied_node` in
+`tests/regressions/test_access_key_changes.py`.
 
-Expected to fail: `test_replaced_default_token_changes_no_rule_at_an_emptied_node`.
+## Cost
+
+The operator of such a node must run `agent recover --all --secret-file` before changing a contact or a rule.
 
 ## Remaining
 
-If `secrets/` precedes a `token --reset`, the replaced default token has all its rights at an emptied node until a command
-supplies the secret, as in 3.6.
+A replaced default token can still change rules at an emptied node that has reached no hub, or between the arrival of the secret and the hubs' answer, as in [3.6](3.6-restore-revives-access.md).

@@ -1,6 +1,6 @@
 # 29.2 An emergency rotation on a restored node loses the blocks since the backup
 
-State: partly fixed
+State: fixed
 
 ## Found by
 
@@ -22,15 +22,15 @@ tokens, and the blocks in memory are discarded. `must_defer_key_change` covers n
 A restored node stores the keys of its rotation as pending. It finishes reading its own list, then reads the latest announced one,
 and only then changes to the new key. It withholds all messages meanwhile.
 
+The first fix missed that the secret can be gone when the node learns of a later list. The node then discards the pending keys, and the
+keyring's journal repeats the change with the next supplied secret.
+
 ## Tests
 
-`test_block_survives_a_restore_between_two_emergency_rotations` and
-`test_block_survives_a_rotation_before_the_first_link` in `tests/regressions/test_access_key_changes.py`.
+`test_block_survives_a_restore_between_two_emergency_rotations`, `test_block_survives_a_rotation_before_the_first_link` and
+`test_block_survives_a_second_rotation_whose_secret_is_gone_before_the_first_link` in `tests/regressions/test_access_key_changes.py`.
 The second test depends on a race, and failed in five of seven runs without the fix.
 
-Expected to fail: `test_block_survives_a_second_rotation_whose_secret_is_gone_before_the_first_link`.
+## Cost
 
-## Remaining
-
-The blocks since the backup are still lost if the directory precedes an earlier emergency rotation, and a rotation with
-`--secret-file` times out before any hub has answered.
+After discarded keys, the node stays at a revoked list until a command supplies the secret again. The later list's rules apply only then.

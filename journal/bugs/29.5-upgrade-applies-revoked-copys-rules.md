@@ -1,6 +1,6 @@
 # 29.5 The upgrade applies the rules of a copy that 0.2 revoked
 
-State: open
+State: partly fixed
 
 ## Found by
 
@@ -17,15 +17,24 @@ That had no effect until the upgrade, which lifted the block.
 
 ## Fix
 
-None was attempted. A node that migrates from store format 2 could start a new generation, and store no rule from the earlier list
-unless it was restored. That needs the secret, which may be off the host.
+A migration marks the stored access key if one of the node's logs has an emergency rotation (`contacts/inherited_key.rs`). The node
+treats that key's list as revoked unless it knows of a restore or a recovery, since its store and journal then have all its own rules.
+Once an agent has attached, it starts the generation that 0.2 omitted. With the secret off the host, the key changes when a command
+supplies the secret.
+
+A hub that hid the format 2 entries of other invitations was rejected: a node that is rebuilt during the upgrade would lose its blocks.
 
 ## Tests
 
-Expected to fail: `test_copy_that_was_revoked_before_the_upgrade_lifts_no_block` in
-`tests/regressions/test_upgraded_secrets.py`. It needs a build of the earlier release.
+`test_copy_that_was_revoked_before_the_upgrade_lifts_no_block` in `tests/regressions/test_upgraded_secrets.py`, which needs a build of 0.2.
+`key_from_before_an_emergency_rotation_of_format_2_lifts_no_block` in `crates/sim/tests/scripted/access_lists.rs`.
+
+## Cost
+
+Until the key has changed, the copy's blocks withhold messages, and a rollback in place that causes no recovery regains no rule from the hubs.
 
 ## Remaining
 
-If a leaked backup with another invitation changed access rules under 0.2, those rules apply at the owner's node from its upgrade
-on, even though 0.2 had revoked that backup's keys.
+Such a copy's rules still apply if the owner's node is restored, rebuilt or recovers an agent before it has changed that key.
+
+That node needs the later rules of the list, and the copy's entries have the same key as the owner's.

@@ -189,7 +189,7 @@ def test_holder_of_a_replaced_secret_lifts_no_block(cluster, has_copy_rotated):
     assert_sender_is_blocked(node, peer, alice)
 
 
-@pytest.mark.parametrize("rotation_count", [0, mark_known_bug("29.11", 2)])
+@pytest.mark.parametrize("rotation_count", [0, 2])
 def test_former_lists_leave_space_for_a_later_block(cluster, rotation_count):
     hubs = cluster.start_hubs(2)
     node, peer = cluster.start_node("node", hubs[0]), cluster.start_node("peer", hubs[1])
@@ -239,7 +239,6 @@ def test_revoked_token_lifts_no_block_at_an_emptied_node(cluster, is_offline):
     assert_sender_is_blocked(node, peer, alice)
 
 
-@pytest.mark.known_bug("29.2")
 def test_block_survives_a_second_rotation_whose_secret_is_gone_before_the_first_link(cluster):
     node, peer, alice, bob = start_pair(cluster, has_proxies=True)
     remove_secret(cluster, node)
@@ -258,7 +257,6 @@ def test_block_survives_a_second_rotation_whose_secret_is_gone_before_the_first_
     assert_sender_is_blocked(node, peer, alice)
 
 
-@pytest.mark.known_bug("29.12")
 def test_replaced_default_token_changes_no_rule_at_an_emptied_node(cluster):
     node, _, _, bob = start_pair(cluster)
     remove_secret(cluster, node)

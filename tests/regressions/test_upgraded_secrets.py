@@ -18,7 +18,6 @@ from test_access_key_changes import (
     SECRET_OPTIONS,
     assert_sender_is_blocked,
     copy_node,
-    mark_known_bug,
     set_rule,
 )
 from test_restored_nodes import restore_directory, snapshot_directory
@@ -43,7 +42,7 @@ def upgrade_processes(cluster, nodes):
         process.wait_until_ready()
 
 
-@pytest.mark.parametrize("release", [None, mark_known_bug("29.5", "0.2")])
+@pytest.mark.parametrize("release", [None, "0.2"])
 def test_copy_that_was_revoked_before_the_upgrade_lifts_no_block(cluster, release):
     select_release(cluster, release)
     node, peer, alice, bob = start_pair(cluster)
@@ -99,7 +98,7 @@ def test_upgraded_and_emptied_node_accepts_only_its_own_secret(cluster, release)
     assert_promise(names == ["alice"], f"names={names}")
 
 
-@pytest.mark.parametrize("release", [None, mark_known_bug("29.10", "0.1")])
+@pytest.mark.parametrize("release", [None, "0.1"])
 def test_rebuilt_node_regains_the_blocks_from_after_the_upgrade(cluster, release):
     select_release(cluster, release)
     node, peer, alice, bob = start_pair(cluster)
@@ -120,7 +119,7 @@ def test_rebuilt_node_regains_the_blocks_from_after_the_upgrade(cluster, release
     assert_sender_is_blocked(rebuilt_node.start(), peer, alice)
 
 
-@pytest.mark.parametrize("release", [None, mark_known_bug("29.9", "0.2")])
+@pytest.mark.parametrize("release", [None, "0.2"])
 def test_holder_of_a_secret_that_was_replaced_before_the_upgrade_lifts_no_block(cluster, release):
     select_release(cluster, release)
     node, peer, alice, bob = start_pair(cluster, has_proxies=True)

@@ -178,8 +178,15 @@ fn store_entry(
     }
     let key = (list, invitation.0, entry.slot);
     let stored_revision = store.get(&ENTRIES, &key).map(|stored| stored.revision);
+    let account = lists.child(AccountKind("invitation"), &invitation.0).with_quota(QUOTA);
+    if entry.ciphertext.is_empty() {
+        if stored_revision.is_some_and(|revision| revision <= entry.revision) {
+            store.delete(&ENTRIES, &key);
+            store.release_account(&account, MAX_ACCESS_ENTRY_BYTES as u64);
+        }
+        return Ok(());
+    }
     if stored_revision.is_none() {
-        let account = lists.child(AccountKind("invitation"), &invitation.0).with_quota(QUOTA);
         store.check_admission(&account, MAX_ACCESS_ENTRY_BYTES as u64)?;
         store.charge_account(&account, MAX_ACCESS_ENTRY_BYTES as u64);
     }
@@ -220,6 +227,23 @@ mod tests {
             store_entry(&mut store, (forwarder, invitation), list, &entry).unwrap();
         }
         assert_eq!(read_page(&store, list, None).0.len(), 3);
+    }
+
+    #[test]
+    fn deletion_spares_a_later_revision_and_other_writers() {
+        let (mut store, list) = (Store::in_memory(), Digest([7; 32]));
+        let writers = [InvitationId::MIN, InvitationId::MAX].map(|invitation| (None, invitation));
+        for writer in writers {
+            let entry = SealedEntry { slot: list, revision: 2, ciphertext: "sealed".into() };
+            store_entry(&mut store, writer, list, &entry).unwrap();
+        }
+        for (revision, expected_count) in [(1, 2), (2, 1), (3, 1)] {
+            let deletion = SealedEntry { slot: list, revision, ciphertext: "".into() };
+            store_entry(&mut store, writers[0], list, &deletion).unwrap();
+            assert_eq!(read_page(&store, list, None).0.len(), expected_count);
+            let usage = store.get_usage(&Account::root().child(AccountKind("access lists"), &()));
+            assert_eq!(usage.item_count, expected_count as u64);
+        }
     }
 
     #[test]

@@ -25,4 +25,5 @@ pub const MIGRATIONS: &[Migration] = &[
     task_migrations::ADD_SUPERSEDED_QUESTIONS,
     inbox_migrations::KEY_RESULTS_BY_TASK,
     inbox_migrations::COPY_PRUNED_UNTIL,
+    crate::contacts::MARK_INHERITED_LIST,
 ];

@@ -165,11 +165,9 @@ impl Selection {
         // A request that is refused for all its agents changes nothing.
         let is_accepted = !started_agents.is_empty() || (self.command.all && self.items.is_empty());
         let is_first = is_accepted && !self.has_recorded_revocation;
-        // The clock puts the generation after any that a restore has lost.
-        let next_generation = (keys.secrets.revocations.access_generation.saturating_add(1))
-            .max(services.context.io.now.wall.0);
-        let access_revocation = (is_first && self.command.all)
-            .then_some(JournalEntry::RevokedAccessKeys { next_generation });
+        let access_revocation = (is_first && self.command.all).then(|| {
+            keys.secrets.revocations.build_access_revocation(services.context.io.now.wall)
+        });
         match change {
             Some(Change::ReplaceSecret(successor)) if is_first => {
                 let secrets = keys.secrets.select_secrets(Some(request)).unwrap_or_default();

@@ -74,6 +74,13 @@ pub(super) fn derive_keys(
                 list_generations(secret).into_iter().fold(0, u64::max),
             )
         });
+    // Release 0.2 recorded no revocation of a replaced secret.
+    let owner_tags: HashSet<_> = (keys.iter().filter(|agent| !agent.is_permanently_inactive()))
+        .map(|agent| agent.registration().owner_tag)
+        .collect();
+    let first_used =
+        secrets.iter().position(|secret| owner_tags.contains(&secret.derive_owner_tag()));
+    entries.extend(secrets[..first_used.unwrap_or(0)].iter().map(build_secret_revocation));
     entries.extend((generation > 0).then(|| build_announcement(newest, generation)));
     let all_keys = secrets.iter().flat_map(|secret| {
         let generations = list_generations(secret).into_iter();

@@ -2,9 +2,11 @@
 
 mod access;
 mod access_keys;
+mod agent_list;
 mod foreign_lists;
 mod group_reads;
 mod held_commands;
+mod inherited_key;
 mod replication;
 mod unverified_sends;
 
@@ -18,8 +20,10 @@ use zoweave_runtime::store::RestoreMark;
 use zoweave_runtime::{RequestId, Store, Table};
 
 pub(crate) use self::access::AccessRules;
+pub(crate) use self::agent_list::record_recovered_keys;
+pub(crate) use self::inherited_key::MARK_INHERITED_LIST;
 pub(crate) use self::replication::{
-    AccessReplication, build_unverified_token_error, check_token, explain_access_wait,
+    AccessReplication, build_unverified_token_error, check_token, explain_access_wait, is_restored,
 };
 pub(crate) use self::unverified_sends::record_unverified_send;
 use crate::command::ContactsCommand;

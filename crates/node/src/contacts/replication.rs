@@ -11,7 +11,7 @@ use zoweave_client::types::{
     Access, AccessRule, Address, ApiError, ErrorCode, EventType, Submission,
 };
 use zoweave_protocol::collections::{HashMap, HashSet};
-use zoweave_protocol::wire::access::{AccessFrame, AccessKey};
+use zoweave_protocol::wire::access::{AccessFrame, AccessKey, SealedEntry};
 use zoweave_protocol::wire::{EarlyFrame, split_into_batches};
 use zoweave_protocol::{AgentId, AlertKind, Digest, HubId, Instant, Name};
 use zoweave_runtime::machine::WorkerTask;
@@ -20,9 +20,11 @@ use zoweave_runtime::{LinkId, RequestId, Store, Table};
 
 use super::access::format_selector;
 use super::access_keys::{DerivedKeys, derive_keys};
+use super::agent_list::{AgentList, derive_agent_key};
 use super::foreign_lists::ForeignLists;
 use super::group_reads::GroupReads;
 use super::held_commands::HeldCommands;
+use super::inherited_key::is_key_inherited;
 use super::unverified_sends;
 use crate::access_journal::{AccessChange, AccessEntry};
 use crate::command::{
@@ -30,19 +32,22 @@ use crate::command::{
     TasksCommand, TokenCommand,
 };
 use crate::identity::{Agent, Identity, raise_rotation_bound};
+use crate::keyring::writer::WriteOwner;
 use crate::links::Links;
-use crate::{Command, Context, Event, Reply, read_stored_keys, table_ids};
+use crate::{Command, Context, Event, Reply, table_ids};
 
 /// By subject, the latest change of each.
 const ENTRIES: Table<String, AccessEntry> = Table::new(table_ids::ACCESS_ENTRIES);
 /// Lets the node reach its list while the rotation secret is off the host.
-const KEY: Table<(), AccessKey> = Table::new(table_ids::ACCESS_KEY);
+pub(super) const KEY: Table<(), AccessKey> = Table::new(table_ids::ACCESS_KEY);
 /// A directory from before a change of the key has only an earlier key, so those lists are still
 /// written. They are not trusted, since their keys may have leaked.
 const FORMER_KEYS: Table<(), Vec<AccessKey>> = Table::new(table_ids::FORMER_ACCESS_KEYS);
 /// The result of a rotation, until a restored node has read the list that it revokes.
 const PENDING_KEYS: Table<(), DerivedKeys> = Table::new(table_ids::PENDING_ACCESS_KEYS);
 const MAX_FORMER_KEY_COUNT: usize = 8;
+/// A former list keeps at most this many of the latest rules, so that all lists fit a hub's quota.
+const MAX_FORMER_RULE_COUNT: usize = 2048;
 /// Set until a restored node has merged the lists of its agents' groups.
 const RESTORE_MARK: RestoreMark = RestoreMark::new("access list");
 /// The row has the effect of [`RESTORE_MARK`], for a restore that only a hub has revealed.
@@ -79,6 +84,9 @@ enum Phase {
 pub(crate) struct AccessReplication {
     key: Option<AccessKey>,
     former_keys: Vec<AccessKey>,
+    /// The result of [`is_key_inherited`].
+    is_key_inherited: bool,
+    agent_list: AgentList,
     /// Whether [`PENDING_KEYS`] has a row.
     has_pending_keys: bool,
     /// The stored [`AccessChange::KeyGeneration`] entries.
@@ -137,6 +145,7 @@ impl AccessReplication {
             key: context.io.store.get(&KEY, &()),
             former_keys: context.io.store.get(&FORMER_KEYS, &()).unwrap_or_default(),
             has_pending_keys: context.io.store.contains(&PENDING_KEYS, &()),
+            is_key_inherited: is_key_inherited(&context.io.store),
             foreign_hub_count: identity.keys.foreign_hubs.len(),
             held_commands: HeldCommands::new(context.io.now.monotonic),
             ..Self::default()
@@ -199,6 +208,7 @@ impl AccessReplication {
         link: LinkId,
         frame: AccessFrame,
     ) {
+        self.agent_list.handle_frame(context, link, &frame);
         if frame == AccessFrame::WriteRefused {
             for (_, copy) in self.hub_copies.iter_mut().filter(|(key, _)| key.0 == link) {
                 copy.retry_at.get_or_insert(context.io.now.monotonic + WRITE_RETRY_DELAY);
@@ -229,7 +239,9 @@ impl AccessReplication {
         copy.is_merged = true;
         let (mut entries, mut revisions) = (std::mem::take(&mut copy.entries), HashMap::default());
         record_revisions(&mut revisions, &entries);
-        let later_entries = list_later_entries(context, &revisions);
+        let (mut later_entries, _) = partition_entries(context, copy);
+        later_entries
+            .retain(|entry| revisions.get(&format_subject(&entry.change)) < Some(&entry.revision));
         send_entries(context, copy, link, &later_entries);
         if copy.is_trusted {
             self.merge_current_list(context, identity, entries);
@@ -285,7 +297,7 @@ impl AccessReplication {
         }
         if self.group_reads.is_complete()
             && context.access_rules.awaited_hub.is_none()
-            && !self.is_list_revoked(&context.io.store)
+            && self.is_list_trusted(&context.io.store, identity)
         {
             // A former list's blocks apply until this point, since the current list may repeat them.
             context.access_rules.discard_provisional_blocks();
@@ -311,6 +323,31 @@ impl AccessReplication {
     /// Returns each subject's latest rule first, so that no earlier one applies.
     fn take_pending_rules(&mut self) -> Vec<AccessEntry> {
         std::mem::take(&mut self.pending_rules).into_values().rev().collect()
+    }
+
+    /// A later rule in the list of an inherited key is a thief's, unless the node has lost data.
+    fn is_list_trusted(&self, store: &Store, identity: &Identity) -> bool {
+        !self.is_list_revoked(store)
+            && (!self.is_key_inherited
+                || is_restored(store)
+                || (identity.keys.iter())
+                    .any(|agent| agent.recovery().is_some() || agent.has_recovered_since_start()))
+    }
+
+    /// Starts the generation that release 0.2 omitted. The key changes once a secret is available.
+    fn revoke_inherited_key(&self, context: &Context, identity: &mut Identity) {
+        let revocations = &identity.keys.secrets.revocations;
+        if self.is_key_inherited
+            && revocations.access_generation == 0
+            && self.has_read_list()
+            && !self.has_pending_keys
+            && !self.is_list_revoked(&context.io.store)
+            // A revoked copy attaches no agent.
+            && identity.list_agents().any(|agent| agent.is_attached())
+        {
+            let entry = revocations.build_access_revocation(context.io.now.wall);
+            identity.keys.secrets.record_entries(WriteOwner::Background, vec![entry]);
+        }
     }
 
     fn is_list_revoked(&self, store: &Store) -> bool {
@@ -385,6 +422,17 @@ impl AccessReplication {
         if self.is_call_restricted(context, call) && !supports_restriction(&call.command) {
             return Err(build_unverified_token_error());
         }
+        // Such a node has no agent, and a rule is no step towards regaining one.
+        if self.key.is_none()
+            && self.phase != Phase::AwaitingPrimary
+            && matches!(*call.command, Command::Contacts(_))
+            && needs_verified_token(&call.command)
+            && is_restored(&context.io.store)
+        {
+            let message = "the emptied node cannot read its revoked tokens without its rotation secret; \
+                           run `zoweave agent recover --all` with --secret-file";
+            return Err(ApiError::new(ErrorCode::Unavailable, message));
+        }
         Ok((self.phase != Phase::Complete).then_some(call.token_digest))
     }
 
@@ -405,7 +453,11 @@ impl AccessReplication {
     }
 
     pub fn flush(&mut self, context: &mut Context, links: &mut Links, identity: &mut Identity) {
+        self.revoke_inherited_key(context, identity);
         self.is_dirty |= std::mem::take(&mut identity.keys.secrets.may_change_access_key);
+        if self.is_dirty || self.agent_list.is_pending() {
+            self.agent_list.load_key(&context.io.store);
+        }
         if self.is_dirty || self.are_pending_keys_due() {
             self.is_dirty = false;
             self.update_key(context, identity);
@@ -418,11 +470,20 @@ impl AccessReplication {
         }
         self.record_joined_hubs(context, identity);
         self.read_foreign_lists(context, links, identity);
+        if !self.group_reads.is_complete() {
+            self.agent_list.restart_read();
+        }
         self.read_groups(context, links);
+        if self.group_reads.is_complete()
+            && let Some(entries) = self.agent_list.flush(context, links)
+        {
+            self.merge_current_list(context, identity, entries);
+        }
         self.apply_pending_rules(context, identity);
         let is_awaiting_list = &mut context.access_rules.is_awaiting_list;
-        *is_awaiting_list =
-            self.has_pending_keys || (*is_awaiting_list && !self.group_reads.is_complete());
+        *is_awaiting_list = self.has_pending_keys
+            || self.agent_list.is_pending()
+            || (*is_awaiting_list && !self.group_reads.is_complete());
         self.finish_exchange(context, identity);
         self.advance_phase(context, links, identity);
         links.needs_all_members =
@@ -597,6 +658,7 @@ impl AccessReplication {
                 // A node without a key has read no list.
                 && self.group_reads.is_complete()
                 && !self.has_pending_keys
+                && !self.agent_list.is_pending()
 // Without the mark, the next process would not ask the listed hubs for agents.
 && ((is_overdue && foreign_hubs.is_empty()) || !identity.keys.is_discovering)
             {
@@ -625,12 +687,12 @@ impl AccessReplication {
     }
 
     fn update_key(&mut self, context: &mut Context, identity: &mut Identity) {
-        let store = &context.io.store;
+        let store = &mut context.io.store;
         let mut derived = derive_keys(store, &mut identity.keys, &self.announcements)
-            .or_else(|| store.get(&PENDING_KEYS, &()));
+            .or_else(|| self.load_pending_keys(store));
         if derived.is_none() && self.key.is_none() {
-            derived = read_stored_keys(store).first().map(|agent| DerivedKeys {
-                current_key: AccessKey::derive_from_agent_keys(&agent.keys),
+            derived = derive_agent_key(store).map(|current_key| DerivedKeys {
+                current_key,
                 replaced_key: None,
                 former_keys: Vec::new(),
                 entries: Vec::new(),
@@ -653,6 +715,19 @@ impl AccessReplication {
         self.set_key(context, identity, derived.current_key, derived.former_keys);
         new_entries.extend(self.merge_entries(context, identity, entries));
         self.next_exchange.entries.extend(new_entries);
+    }
+
+    /// Discards the keys if the list that they replace has a successor, which only the secret derives.
+    /// The keyring's journal repeats the change when a command supplies that.
+    fn load_pending_keys(&mut self, store: &mut Store) -> Option<DerivedKeys> {
+        let keys = store.get(&PENDING_KEYS, &())?;
+        let replaced_list = keys.replaced_key.as_ref().map(AccessKey::derive_list_id);
+        if replaced_list.is_some_and(|list| has_entry(store, &AccessChange::RevokedList(list))) {
+            store.delete(&PENDING_KEYS, &());
+            self.has_pending_keys = false;
+            return None;
+        }
+        Some(keys)
     }
 
     /// Returns whether the node must first read a list that the change revokes, and selects that list.
@@ -696,7 +771,8 @@ impl AccessReplication {
         } else {
             // No later read returns these rules, and nothing has shown that a thief wrote them.
             let rules = self.take_pending_rules();
-            let is_revoked = self.is_list_revoked(&context.io.store);
+            let is_revoked = !self.is_list_trusted(&context.io.store, identity);
+            self.is_key_inherited = false;
             if !is_revoked {
                 self.merge_hub_entries(context, identity, rules);
             }
@@ -755,12 +831,21 @@ impl AccessReplication {
             }
         }
         // Any member may lack an entry, whatever the primary has.
-        for (&(link, _), copy) in &mut self.hub_copies {
-            if !copy.is_replicated && links.get_hub(link).is_some() {
-                copy.is_replicated = true;
-                let entries = list_later_entries(context, &HashMap::default());
-                send_entries(context, copy, link, &entries);
-            }
+        let mut copies = Vec::from_iter(
+            self.hub_copies
+                .iter_mut()
+                .filter(|(key, copy)| !copy.is_replicated && links.get_hub(key.0).is_some()),
+        );
+        // The current list gets each rule before a former one loses it.
+        copies.sort_by_key(|(_, copy)| !copy.is_trusted);
+        for (&(link, _), copy) in copies {
+            copy.is_replicated = true;
+            let (entries, omitted_rules) = partition_entries(context, copy);
+            send_entries(context, copy, link, &entries);
+            let deletions = omitted_rules
+                .iter()
+                .map(|rule| copy.key.build_deletion(&format_subject(&rule.change), rule.revision));
+            send_sealed_entries(context, copy, link, deletions);
         }
     }
 
@@ -857,7 +942,7 @@ fn is_announcement(entry: &AccessEntry) -> bool {
     matches!(entry.change, AccessChange::KeyGeneration { .. })
 }
 
-fn is_restored(store: &Store) -> bool {
+pub(crate) fn is_restored(store: &Store) -> bool {
     RESTORE_MARK.is_set(store) || store.contains(&DETECTED_ROLLBACK, &())
 }
 
@@ -945,13 +1030,35 @@ fn list_later_entries(context: &Context, revisions: &HashMap<String, u64>) -> Ve
         .collect()
 }
 
+/// Returns the stored entries that `copy` must have, and the rules that it omits as a former list.
+fn partition_entries(context: &Context, copy: &HubCopy) -> (Vec<AccessEntry>, Vec<AccessEntry>) {
+    let mut entries = list_later_entries(context, &HashMap::default());
+    if copy.is_trusted || entries.len() <= MAX_FORMER_RULE_COUNT {
+        return (entries, Vec::new());
+    }
+    let is_rule = |entry: &mut AccessEntry| matches!(entry.change, AccessChange::Rule { .. });
+    let mut rules = Vec::from_iter(entries.extract_if(.., is_rule));
+    rules.sort_by_key(|rule| rule.revision);
+    entries.extend(rules.drain(rules.len().saturating_sub(MAX_FORMER_RULE_COUNT)..));
+    (entries, rules)
+}
+
 fn send_entries(context: &mut Context, copy: &HubCopy, link: LinkId, entries: &[AccessEntry]) {
     let key = &copy.key;
     let sealed = entries
         .iter()
         .map(|entry| key.seal_entry(&format_subject(&entry.change), entry.revision, entry));
+    send_sealed_entries(context, copy, link, sealed);
+}
+
+fn send_sealed_entries(
+    context: &mut Context,
+    copy: &HubCopy,
+    link: LinkId,
+    sealed: impl Iterator<Item = SealedEntry>,
+) {
     for entries in split_into_batches(sealed) {
-        let list = key.derive_list_id();
+        let list = copy.key.derive_list_id();
         let frame = match copy.is_replicated {
             true => AccessFrame::WriteGroup { list, entries },
             false => AccessFrame::Write { list, entries },

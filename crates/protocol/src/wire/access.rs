@@ -90,7 +90,8 @@ pub enum AccessFrame {
 /// The invitation that wrote an entry, and the entry's slot.
 pub type AccessCursor = (InvitationId, Digest);
 
-/// The hub keeps the highest `revision` of each `slot`.
+/// The hub keeps the highest `revision` of each `slot`. An empty `ciphertext` deletes the writer's
+/// entry in `slot`, unless that has a higher revision.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SealedEntry {
     pub slot: Digest,
@@ -135,6 +136,10 @@ impl AccessKey {
         key.seal_in_place_append_tag(nonce, Aad::empty(), &mut bytes)
             .expect("an entry is below the length limit of AES-GCM-SIV");
         SealedEntry { slot, revision, ciphertext: bytes.into() }
+    }
+
+    pub fn build_deletion(&self, subject: &str, revision: u64) -> SealedEntry {
+        SealedEntry { slot: self.derive_slot(subject), revision, ciphertext: Bytes::new() }
     }
 
     /// Returns `None` unless this key sealed the entry with its slot and revision.

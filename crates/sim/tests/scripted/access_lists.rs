@@ -8,8 +8,10 @@ use zoweave_node::access_journal::MemoryJournal;
 use zoweave_node::command::ContactsCommand;
 use zoweave_protocol::wire::AccessFrame;
 use zoweave_protocol::{AgentId, AlertKind, Digest, Frame};
-use zoweave_runtime::store::{MemoryDisk, Table};
+use zoweave_runtime::store::{MemoryDisk, Store, Table};
 use zoweave_sim::{Agent, Backup, FrameAction, Host, Options, Simulation, StopKind};
+
+zoweave_runtime::define_table_ids! { ACCESS_KEY = 63, }
 
 const NODE: Host = Host::Node(1);
 const HUB: Host = Host::Hub(1);
@@ -154,21 +156,87 @@ fn list_of_a_replaced_secret_gets_later_rules() {
     assert_eq!(simulation.call_node::<Page<AccessRule>>(restored, command).items, [rule]);
 }
 
-#[test]
-fn node_without_a_secret_or_a_stored_key_replicates_its_rules() {
-    // Store format 1 lacks this table.
-    zoweave_runtime::define_table_ids! { ACCESS_KEY = 63, }
-    let mut simulation = Simulation::start(Options::default());
-    simulation.create_agent(1, "bob");
+/// Stops the node, and returns a backup of its store after `edit_store`.
+fn take_edited_backup(simulation: &mut Simulation, edit_store: fn(&mut Store)) -> Backup {
     simulation.stop_host(NODE, StopKind::Graceful);
     let mut backup = simulation.take_backup(NODE);
     let mut disk = MemoryDisk::new();
     disk.restore(backup.snapshot);
     let mut store = disk.open_store();
-    store.delete(&Table::<(), ()>::new(ACCESS_KEY), &());
+    edit_store(&mut store);
     disk.write(store.take_batch().unwrap());
     disk.sync();
     backup.snapshot = disk.take_snapshot();
+    backup
+}
+
+/// Store format 1 lacks this table.
+fn delete_access_key(store: &mut Store) {
+    store.delete(&Table::<(), ()>::new(ACCESS_KEY), &());
+}
+
+fn list_rules(simulation: &mut Simulation, node: usize) -> Vec<AccessRule> {
+    let command = ContactsCommand::ListAccessRules(Default::default());
+    simulation.call_node::<Page<AccessRule>>(node, command).items
+}
+
+#[test]
+fn rebuilt_node_reads_the_list_of_an_agents_keys() {
+    let mut simulation = Simulation::start(Options::default());
+    let agents = ["bob", "carol", "dave"].map(|name| simulation.create_agent(1, name));
+    for agent in &agents {
+        simulation.rotate_agent(agent, RotateRequest::default());
+    }
+    let backup = take_edited_backup(&mut simulation, delete_access_key);
+    let node = simulation.clone_node(1, &backup, false);
+    simulation.start_host(Host::Node(node));
+    let rule = AccessRule { agent: None, sender: None, access: Some(Access::Block) };
+    simulation.call_node::<AccessRule>(node, ContactsCommand::SetAccessRule(rule.clone()));
+    simulation.run_for(Duration::from_secs(2));
+    simulation.stop_host(Host::Node(node), StopKind::Graceful);
+
+    erase_journal(&mut simulation);
+    simulation.restore_host(NODE, &Backup::default());
+    simulation.run_for(Duration::from_secs(30));
+    assert_eq!(list_rules(&mut simulation, 1), [rule]);
+}
+
+#[test]
+fn key_from_before_an_emergency_rotation_of_format_2_lifts_no_block() {
+    let mut simulation = Simulation::start(Options::default());
+    let [_, bob] =
+        [(0, "alice"), (1, "bob")].map(|(node, name)| simulation.create_agent(node, name));
+    let rule = AccessRule { agent: None, sender: None, access: Some(Access::Block) };
+    simulation.call_node::<AccessRule>(1, ContactsCommand::SetAccessRule(rule.clone()));
+    let leaked_backup = simulation.take_backup(NODE);
+    // Without `all`, the access key stays, as it always did in release 0.2.
+    simulation.rotate_agent(&bob, RotateRequest::emergency(false));
+    let backup = take_edited_backup(&mut simulation, |store| {
+        let mut migrations = zoweave_node::MIGRATIONS.iter();
+        let migration = migrations.find(|migration| migration.name == "mark_inherited_access_list");
+        migration.unwrap().run_to_completion(store);
+    });
+    let copy = simulation.clone_node(1, &leaked_backup, false);
+    simulation.node_config_mut(copy).access_journal = Arc::new(MemoryJournal::default());
+    simulation.start_host(Host::Node(copy));
+    let removal = AccessRule { access: None, ..rule.clone() };
+    simulation.call_node::<AccessRule>(copy, ContactsCommand::SetAccessRule(removal));
+    simulation.run_for(Duration::from_secs(2));
+    simulation.stop_host(Host::Node(copy), StopKind::Kill);
+
+    // The second start has no row of the migration, so it needs the new generation.
+    for backup in [backup, Backup::default()] {
+        simulation.restore_host(NODE, &backup);
+        simulation.run_for(Duration::from_secs(30));
+        assert_eq!(list_rules(&mut simulation, 1), std::slice::from_ref(&rule));
+    }
+}
+
+#[test]
+fn node_without_a_secret_or_a_stored_key_replicates_its_rules() {
+    let mut simulation = Simulation::start(Options::default());
+    simulation.create_agent(1, "bob");
+    let backup = take_edited_backup(&mut simulation, delete_access_key);
     let node = simulation.clone_node(1, &backup, false);
     simulation.start_host(Host::Node(node));
     let rule = AccessRule { agent: None, sender: None, access: Some(Access::Block) };

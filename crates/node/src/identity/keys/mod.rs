@@ -24,6 +24,7 @@ use self::rotation::build_registration;
 pub use self::rotation::{RotationDraft, RotationRequest};
 use self::secrets::Secrets;
 pub(super) use self::tables::AGENTS;
+pub(crate) use self::tables::LOGS;
 use self::tables::{StoredAgent, StoredPhase};
 pub use self::tables::{StoredKeys, delete_expired_keys, has_own_logs, read_log, read_stored_keys};
 use crate::links::Links;

@@ -5,7 +5,7 @@
 //! needs nothing.
 
 use zoweave_protocol::collections::{HashMap, HashSet};
-use zoweave_protocol::{AgentId, OwnerTag};
+use zoweave_protocol::{AgentId, OwnerTag, Timestamp};
 
 use super::{Keys, Phase, RotationRequest};
 use crate::keyring::writer::WriteOwner;
@@ -29,6 +29,13 @@ pub struct Revocations {
 impl Revocations {
     pub fn is_secret_revoked(&self, tag: OwnerTag) -> bool {
         self.secrets.contains_key(&tag)
+    }
+
+    /// Returns the entry that starts a generation of the access key. `now` puts that after any
+    /// generation that a restore has lost.
+    pub fn build_access_revocation(&self, now: Timestamp) -> JournalEntry {
+        let next_generation = self.access_generation.saturating_add(1).max(now.0);
+        JournalEntry::RevokedAccessKeys { next_generation }
     }
 
     pub(super) fn index_entry(&mut self, entry: &JournalEntry) {

@@ -393,6 +393,15 @@ impl Keys {
         let RotationDraft { name, prior, change, statement, .. } = draft;
         let (id, tip) = (event.agent(), event.tip());
         let needs_verdict = self[id].recovery().is_none();
+        // The keys before a repeated event may be revoked, and then a thief can write their list.
+        if let EventSource::Secrets { secret, .. } = &draft.source
+            && !needs_verdict
+            && (self[id].must_recover() || crate::contacts::is_restored(&context.io.store))
+            && !self.secrets.may_have_signed(id, tip.sequence_number)
+        {
+            let keys = secret.derive_keys(name, prior.tip.sequence_number);
+            crate::contacts::record_recovered_keys(&mut context.io.store, id, &keys);
+        }
         self.commit_recovery(context, id);
         self.limit_key_revocation(id, prior.tip.sequence_number);
         self.record_signed_rotation(id, tip.sequence_number);

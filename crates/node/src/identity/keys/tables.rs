@@ -20,7 +20,7 @@ pub(in crate::identity) const AGENTS: Table<AgentId, (StoredAgent, StoredPhase)>
 pub(super) const LISTING_HUBS: Table<AgentId, (u32, HubId)> = Table::new(table_ids::LISTING_HUBS);
 /// The last sequence number and the home hub of a verified log with a move that the journal lacks.
 pub(super) const FOREIGN_MOVES: Table<AgentId, (u32, HubId)> = Table::new(table_ids::FOREIGN_MOVES);
-const LOGS: Table<(AgentId, u32), KeyEvent> = Table::new(table_ids::OWN_LOGS);
+pub(crate) const LOGS: Table<(AgentId, u32), KeyEvent> = Table::new(table_ids::OWN_LOGS);
 const OLD_DECRYPTION_KEYS: Table<(AgentId, u32), DecryptionKey> =
     Table::new(table_ids::OLD_DECRYPTION_KEYS);
 /// In run time, which no wrong wall clock advances.
