@@ -20,9 +20,17 @@ const BARRIER_CHECKS: Job = Job("mailbox barriers");
 
 #[derive(Default)]
 pub(super) struct Barriers {
-    /// The first position that each barrier does not wait for, and its deadline.
-    pending: HashMap<(LinkId, StreamId), (Position, Instant)>,
+    pending: HashMap<(LinkId, StreamId), Barrier>,
     checks: Timers<(LinkId, StreamId)>,
+}
+
+struct Barrier {
+    /// The highest value that the oldest awaited position has had.
+    start: Position,
+    /// The first position that it does not wait for.
+    end: Position,
+    /// It is renewed whenever `start` advances.
+    deadline: Instant,
 }
 
 impl Barriers {
@@ -43,7 +51,8 @@ impl Relay {
         if routes.sessions.get_attached_link(stream.recipient) == Some(link)
             && pending.len() < MAX_BARRIER_COUNT
         {
-            pending.insert((link, stream), (self.next_position, now + MAILBOX_BARRIER_TIMEOUT));
+            let deadline = now + MAILBOX_BARRIER_TIMEOUT;
+            pending.insert((link, stream), Barrier { start: 0, end: self.next_position, deadline });
             checks.set((link, stream), now);
         }
     }
@@ -55,12 +64,18 @@ impl Relay {
             && io.budget.try_charge(BARRIER_CHECKS, Cost::of_rows(2))
             && let Some(key @ (link, stream)) = checks.pop_due(now)
         {
-            let (end, deadline) = pending[&key];
-            let is_waiting =
-                backlog::list_first_positions(&io.store, QueueId::build_sender_range(stream)).any(
-                    |(queue, position)| position < end && self.scheduler.has_credit(link, queue),
-                );
-            if is_waiting && now < deadline {
+            let Barrier { start, end, deadline } = &mut pending[&key];
+            let oldest_position =
+                backlog::list_first_positions(&io.store, QueueId::build_sender_range(stream))
+                    .filter(|&(queue, position)| {
+                        position < *end && self.scheduler.has_credit(link, queue)
+                    })
+                    .map(|(_, position)| position)
+                    .min();
+            if let Some(position) = oldest_position.filter(|position| *position > *start) {
+                (*start, *deadline) = (position, now + MAILBOX_BARRIER_TIMEOUT);
+            }
+            if oldest_position.is_some() && now < *deadline {
                 checks.set(key, now + CHECK_INTERVAL);
             } else {
                 pending.swap_remove(&key);

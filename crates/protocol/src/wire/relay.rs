@@ -28,7 +28,7 @@ pub const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(100);
 pub const MESSAGE_ACK_DELAY_MS: u16 = 180;
 /// Nothing waits for the answer to a receipt, so it can accompany a much later frame.
 pub const RECEIPT_ACK_DELAY_MS: u16 = 10_000;
-/// How long after an attach a task's request can wait for [`RelayFrame::MailboxBarrier`].
+/// How long a task's request waits for [`RelayFrame::MailboxBarrier`] while no backlog arrives.
 pub const MAILBOX_BARRIER_TIMEOUT: Duration = Duration::from_mins(1);
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

@@ -29,7 +29,7 @@ impl Inbox {
         let send = accepted.content.send;
         if accepted.content.task.is_some_and(|part| !part.is_update()) {
             // The answer can then arrive before the first poll.
-            self.mailbox_barriers.try_pass_barrier(services, key, accepted.sender.home);
+            self.mailbox_barriers.try_pass_barrier(services, key, accepted.sender.home, send);
         }
         let disposition = self.record_copy(services, key, accepted);
         self.gaps.notify_successors(key);
@@ -178,6 +178,7 @@ impl Inbox {
         } else {
             let mut message = self.create_message(services, key, send, accepted);
             let link = message.link;
+            self.mailbox_barriers.record_arrival(key.agent, send.latest, services.now());
             end_earlier_task(services, key, &message);
             services.context.counters.received_count += 1;
             apply_cancellation(services, key, &mut message);

@@ -2,9 +2,10 @@
 //! since that can include their cancellations.
 
 use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::send_identity::SendIdentity;
 use zoweave_protocol::wire::RelayFrame;
 use zoweave_protocol::wire::relay::{MAILBOX_BARRIER_TIMEOUT, StreamId};
-use zoweave_protocol::{AgentId, HubId, Instant};
+use zoweave_protocol::{AgentId, HubId, Instant, Now};
 use zoweave_runtime::LinkId;
 
 use super::Inbox;
@@ -15,15 +16,38 @@ use crate::messaging::services::Services;
 pub(super) struct MailboxBarriers(HashMap<AgentId, AgentBarriers>);
 
 struct AgentBarriers {
-    deadline: Instant,
+    attached_at: Instant,
+    /// The last arrival of a message that was sent before the attach, or else `attached_at`.
+    last_backlog_at: Instant,
     /// For each sender whose barrier was requested, whether the hub has answered.
     answers: HashMap<AgentId, bool>,
 }
 
+impl AgentBarriers {
+    fn is_sent_before_attach(&self, send: Option<SendIdentity>, now: Now) -> bool {
+        let attach_age = now.monotonic.duration_since(self.attached_at);
+        send.is_none_or(|send| now.wall.duration_since(send.accepted_at) > attach_age)
+    }
+
+    fn is_active(&self, now: Instant) -> bool {
+        now < self.last_backlog_at + MAILBOX_BARRIER_TIMEOUT
+    }
+}
+
 impl MailboxBarriers {
     pub fn reset_barriers(&mut self, agent: AgentId, now: Instant) {
-        let deadline = now + MAILBOX_BARRIER_TIMEOUT;
-        self.0.insert(agent, AgentBarriers { deadline, answers: HashMap::default() });
+        let answers = HashMap::default();
+        self.0.insert(agent, AgentBarriers { attached_at: now, last_backlog_at: now, answers });
+    }
+
+    /// Keeps the barriers of `agent` active while new messages from before its attach arrive.
+    pub fn record_arrival(&mut self, agent: AgentId, send: Option<SendIdentity>, now: Now) {
+        if let Some(barriers) = self.0.get_mut(&agent)
+            && barriers.is_active(now.monotonic)
+            && barriers.is_sent_before_attach(send, now)
+        {
+            barriers.last_backlog_at = now.monotonic;
+        }
     }
 
     /// Returns whether the request `key` may be claimed, and otherwise asks the hub once.
@@ -32,14 +56,22 @@ impl MailboxBarriers {
         services: &mut Services,
         key: InboxKey,
         sender_hub: HubId,
+        send: Option<SendIdentity>,
     ) -> bool {
         let InboxKey { agent: recipient, sender, .. } = key;
-        let now = services.now().monotonic;
-        let Some(barriers) = self.0.get_mut(&recipient).filter(|barriers| now < barriers.deadline)
+        let now = services.now();
+        let Some(barriers) =
+            self.0.get_mut(&recipient).filter(|barriers| barriers.is_active(now.monotonic))
         else {
             self.0.swap_remove(&recipient);
             return true;
         };
+        // A long backlog in one queue must not delay the new requests of the sender's other queues.
+        if now.monotonic >= barriers.attached_at + MAILBOX_BARRIER_TIMEOUT
+            && !barriers.is_sent_before_attach(send, now)
+        {
+            return true;
+        }
         let Some(attached) = services.identity.get_attached(recipient) else { return false };
         *barriers.answers.entry(sender).or_insert_with(|| {
             let stream = StreamId {

@@ -31,7 +31,8 @@ impl Inbox {
         if message.copy.task.is_none_or(|part| part.is_update()) {
             return Poll::Ready(None);
         }
-        if !self.mailbox_barriers.try_pass_barrier(services, key, message.copy.sender_hub) {
+        let (sender_hub, send) = (message.copy.sender_hub, message.send.latest);
+        if !self.mailbox_barriers.try_pass_barrier(services, key, sender_hub, send) {
             return Poll::Pending;
         }
         try_read_body(services.store(), message).map_or(Poll::Pending, |body| {

@@ -96,6 +96,25 @@ fn task_whose_cancellation_waits_in_the_mailbox_is_not_offered() {
 }
 
 #[test]
+fn task_whose_cancellation_follows_minutes_of_backlog_is_not_offered() {
+    let (mut simulation, alice, bob, tasks) = start_with_requests(1);
+    simulation.stop_host(BOB_NODE, StopKind::Graceful);
+    for _ in 0..40 {
+        transmit_update(&mut simulation, &alice, tasks[0], None, &"x".repeat(100_000));
+    }
+    transmit_update(&mut simulation, &alice, tasks[0], Some(TaskState::Canceled), "");
+    simulation.set_bandwidth(BOB_HUB, BOB_NODE, 25_000);
+
+    simulation.start_host(BOB_NODE);
+
+    let worker = &mut PollRequest { wait_ms: 10_000, ..create_consumer("worker", 1) };
+    for _ in 0..20 {
+        assert_eq!(poll_inbox(&mut simulation, worker).len(), 0);
+    }
+    assert_task_ended(&mut simulation, &bob, tasks[0], Ok(TaskState::Canceled));
+}
+
+#[test]
 fn task_whose_cancellation_a_restore_loses_is_not_offered() {
     let (mut simulation, alice, _, tasks) = start_with_requests(1);
     let backup = simulation.take_backup(BOB_NODE);
