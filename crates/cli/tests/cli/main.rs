@@ -1,5 +1,6 @@
 //! End-to-end tests of the `zoweave` binary, with hubs and nodes as real processes.
 
+mod a2a_outages;
 mod backup;
 mod client_commands;
 mod demo;
