@@ -74,7 +74,7 @@ def test_model_does_not_answer_the_question_of_a_discarded_result(cluster, has_c
     assert_promise("error" in result or answers[0].get("reply_to") == first_id, answers)
 
 
-@pytest.mark.parametrize("repeating_run", ["same", expect_bug("30.6", "later"), None])
+@pytest.mark.parametrize("repeating_run", ["same", "later", None])
 def test_repeated_update_leaves_the_next_question_to_be_answered(cluster, repeating_run):
     node, peer, task = start_task(cluster)
     server = Server(spawn_command(node, "mcp", "alice"))

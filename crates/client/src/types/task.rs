@@ -101,6 +101,9 @@ pub struct TaskUpdate {
 pub struct TaskChange {
     pub task: TaskInfo,
     pub message: Outcome,
+    /// The call repeated an earlier update, so the question in its `reply_to` still has no answer.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_question_unanswered: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

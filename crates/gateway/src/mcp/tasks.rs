@@ -201,8 +201,11 @@ impl McpServer {
             }
         })?;
         self.inbox.requests.record_change(&change.task);
-        self.inbox.record_answer(id, binding.reply_to);
-        self.inbox.acknowledge_messages(&binding.handles);
+        // The first call may have been made in an earlier run, before the model read the question.
+        if !change.is_question_unanswered {
+            self.inbox.record_answer(id, binding.reply_to);
+            self.inbox.acknowledge_messages(&binding.handles);
+        }
         let request_send_id = request_send_id.or(change.task.request_send_id);
         self.updates.set_binding(hash, Some(UpdateBinding { request_send_id, ..binding }));
         build_result(json!(change.task))

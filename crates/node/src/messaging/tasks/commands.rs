@@ -284,7 +284,8 @@ pub(super) fn update_task(
             check_confirmable(services, agent)?;
             require_confirmation(services, agent);
         }
-        return build_change(services, id, message);
+        let is_question_unanswered = request.reply_to.is_some_and(|id| task.is_unanswered(id));
+        return Ok(TaskChange { is_question_unanswered, ..build_change(services, id, message)? });
     }
     if has_other_request(services.store(), key, request.request_send_id) {
         let message =
@@ -338,7 +339,8 @@ fn build_change(
     message: Outcome,
 ) -> Result<TaskChange, ApiError> {
     let (key, task) = find_task(services, &message.agent, id)?;
-    Ok(TaskChange { task: task.describe_task(services.store(), key), message })
+    let task = task.describe_task(services.store(), key);
+    Ok(TaskChange { task, message, is_question_unanswered: false })
 }
 
 pub(super) fn find_task(

@@ -18,6 +18,12 @@ impl Task {
             .or(self.last_message)
     }
 
+    pub(super) fn is_unanswered(&self, question_id: MessageId) -> bool {
+        !self.state.is_terminal()
+            && (self.last_message == Some(question_id)
+                || self.superseded_questions.contains(&question_id))
+    }
+
     /// Remembers the open question, which the requester may be answering, before it is replaced.
     pub(super) fn supersede_question(&mut self) {
         self.superseded_questions.extend(self.last_message);
