@@ -18,9 +18,12 @@ def send_update(node, name, task, text, **options):
 
 
 @pytest.mark.parametrize(
-    "stops_worker", [False, pytest.param(True, marks=pytest.mark.known_bug("5.15"))]
+    ("stops_worker", "waits_in_mailbox"),
+    [(False, False), (True, False), pytest.param(True, True, marks=pytest.mark.known_bug("5.15"))],
 )
-def test_task_of_a_fast_requester_does_not_start_after_its_timeout(cluster, stops_worker):
+def test_task_of_a_fast_requester_does_not_start_after_its_timeout(
+    cluster, stops_worker, waits_in_mailbox
+):
     hub = cluster.start_hubs(2)[0]
     requester = cluster.start_node("requester", hub, clock_offset_file="clock-offset")
     worker = cluster.start_node("worker", hub)
@@ -28,10 +31,15 @@ def test_task_of_a_fast_requester_does_not_start_after_its_timeout(cluster, stop
     address = worker.create_agent("bob")["address"]
     requester.set_clock_offset(240_000)
     time.sleep(2)
+    if waits_in_mailbox:
+        worker.kill()
     task = requester.open_task("alice", address, "request", timeout_ms=5000)
-    wait_until(lambda: worker.call_api("/v1/inbox/queues")["items"], "the request", 5, False)
+    if waits_in_mailbox:
+        time.sleep(4)
+    else:
+        wait_until(lambda: worker.call_api("/v1/inbox/queues")["items"], "the request", 5, False)
     requester.kill()
-    if stops_worker:
+    if stops_worker and not waits_in_mailbox:
         worker.kill()
     time.sleep(8)
     if stops_worker:

@@ -76,6 +76,11 @@ impl ExpiryClock {
         self.advance(self.now);
     }
 
+    /// Returns the present time of the reference clock, if this process has had a reading.
+    pub fn get_reference_time(&self) -> Option<Timestamp> {
+        self.reference.map(|reference| self.extrapolate(reference))
+    }
+
     /// The local time without the jumps that [`Self::enable_jump_check`] withholds.
     pub fn steady_time(&self) -> Timestamp {
         let verified = self.jump_check.map(|check| self.extrapolate(check.verified));
@@ -115,7 +120,7 @@ impl ExpiryClock {
                 (self.accepted, self.step) = (step, None);
             }
         }
-        let reference_time = self.reference.map(|reference| self.extrapolate(reference));
+        let reference_time = self.get_reference_time();
         if let Some(time) = reference_time.filter(|time| *time > self.extrapolate(self.accepted)) {
             self.accepted = Now { wall: time.min(now.wall), ..now };
         }

@@ -198,11 +198,15 @@ impl Inbox {
         let link = build_link(&accepted.header, &accepted.content);
         let recipient_sequence_number = accepted.content.recipient_sequence_number;
         let (copy, body) = split_accepted_message(services, accepted);
+        let arrival_wall_time = (services.context.io.clock.get_reference_time())
+            .filter(|_| copy.task.is_some_and(|part| !part.is_update()))
+            .map(|hub_time| hub_time.max(services.now().wall));
         let message = InboxMessage {
             body_number: self.next_body_number,
             send,
             release_count: 0,
             arrival_run_time: Some(services.expiry_time().run_time),
+            arrival_wall_time,
             copy,
             state: State::Queued,
             position: None,

@@ -4,6 +4,7 @@
 use std::ops::Bound;
 use std::time::Duration;
 
+use zoweave_protocol::settings::MAX_MESSAGE_TTL;
 use zoweave_protocol::{Instant, Timestamp};
 use zoweave_runtime::scheduling::{Cost, Job};
 
@@ -31,6 +32,22 @@ impl DowntimeExpiry {
     pub fn add_message(&mut self, message: &InboxMessage) {
         self.end_body_number = self.end_body_number.max(message.body_number + 1);
         self.next_expiry = self.next_expiry.into_iter().chain([message.copy.expires_at]).min();
+    }
+
+    /// Returns the run time at which the timeout of the request `message` has passed since its arrival.
+    /// The node's downtime counts as far as both its own clock and its hub's show it.
+    pub fn compute_request_deadline(
+        &self,
+        services: &Services,
+        message: &InboxMessage,
+    ) -> Option<Timestamp> {
+        let clock = &services.context.io.clock;
+        let timeout = Duration::from_millis(message.send.latest?.lifetime_ms).min(MAX_MESSAGE_TTL);
+        let wall_age = (message.arrival_wall_time.zip(clock.get_reference_time()))
+            .filter(|_| message.body_number < self.end_body_number)
+            .map(|(arrival, hub_time)| hub_time.min(clock.steady_time()).duration_since(arrival));
+        let latest_arrival = clock.run_time() - wall_age.unwrap_or_default();
+        Some(message.arrival_run_time.into_iter().fold(latest_arrival, Ord::min) + timeout)
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {

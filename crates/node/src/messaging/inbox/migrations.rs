@@ -251,6 +251,7 @@ impl From<Format2Message> for InboxMessage {
             send: RecordedSend::new(None, old.copy.expires_at),
             release_count: 0,
             arrival_run_time: None,
+            arrival_wall_time: None,
             copy: old.copy,
             state: old.state,
             position: old.position,

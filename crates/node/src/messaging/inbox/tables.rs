@@ -101,6 +101,8 @@ pub(super) struct InboxMessage {
     pub release_count: u8,
     /// The run time at which its first copy arrived. Absent if version 0.1 or 0.2 accepted it.
     pub arrival_run_time: Option<Timestamp>,
+    /// For a task's request, the later of this node's and its hub's wall time at that arrival.
+    pub arrival_wall_time: Option<Timestamp>,
     pub copy: AcceptedCopy,
     pub state: State,
     /// Orders a consumer's claims. It is assigned at the first claim.

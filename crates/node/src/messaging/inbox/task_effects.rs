@@ -7,11 +7,9 @@
 //! | The worker's update | Once all earlier messages of its stream have arrived |
 
 use std::task::Poll;
-use std::time::Duration;
 
 use zoweave_client::types::TaskRole;
 use zoweave_protocol::content::TaskPart;
-use zoweave_protocol::settings::MAX_MESSAGE_TTL;
 use zoweave_protocol::{FailureReason, Name, TaskState};
 
 use super::Inbox;
@@ -54,10 +52,8 @@ impl Inbox {
             TaskPart::Request { deadline, requester_sequence_number, .. } => {
                 // The requester's clock may have been ahead, but its timeout had started by the arrival.
                 let run_time = services.expiry_time().run_time;
-                let run_time_deadline = message.send.latest.map(|send| {
-                    message.arrival_run_time.unwrap_or(run_time)
-                        + Duration::from_millis(send.lifetime_ms).min(MAX_MESSAGE_TTL)
-                });
+                let run_time_deadline =
+                    self.downtime_expiry.compute_request_deadline(services, message);
                 if run_time_deadline.is_some_and(|deadline| deadline <= run_time) {
                     return Err(FailureReason::Expired);
                 }

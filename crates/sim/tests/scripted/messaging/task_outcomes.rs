@@ -212,6 +212,22 @@ fn fast_clock_of_the_requester_does_not_delay_the_deadline_at_the_worker() {
 }
 
 #[test]
+fn correction_of_a_slow_clock_at_a_restart_does_not_expire_a_request() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    simulation.set_clock_offset(BOB_NODE, -240_000);
+    open_task_with(&mut simulation, (&alice, &bob), None, 120_000);
+    simulation.run_for(SETTLE_TIME);
+    simulation.stop_host(BOB_NODE, StopKind::Graceful);
+
+    simulation.set_clock_offset(BOB_NODE, 0);
+    simulation.start_host(BOB_NODE);
+
+    let worker = &mut PollRequest { wait_ms: 10_000, ..create_consumer("worker", 1) };
+    assert_eq!(poll_payloads(&mut simulation, worker), "request");
+}
+
+#[test]
 fn worker_that_has_lost_its_task_to_a_redelivery_cannot_end_it() {
     let (mut simulation, _, bob, tasks) = start_with_requests(1);
     poll_inbox(&mut simulation, &mut PollRequest { redeliver: true, ..create_consumer("old", 1) });
