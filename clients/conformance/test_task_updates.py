@@ -246,6 +246,20 @@ def test_second_answer_to_a_question_does_not_answer_the_next(
     assert task.wait_for_result() == "no,yes"
 
 
+def test_handler_gets_all_deferred_input(bob: Driver, alice_node: Node) -> None:
+    bob.start_server()
+    task = open_task(alice_node, bob.address, "upload")
+    task.wait_for_question("first")
+    question_id = task.get_details()["question"]["id"]
+    task.send_update("no")
+    task.wait_for_question("second")
+    task.send_update("again", reply_to=question_id)
+    task.send_updates(100, is_follow_up=True)
+    task.send_update("yes")
+    task.send_update("end")
+    assert task.wait_for_result() == "no,yes,again," + "later," * 100 + "end"
+
+
 def test_only_the_first_input_after_a_question_is_its_answer(alice: Driver, bob_node: Node) -> None:
     alice.start_task(bob_node.create_agent("bob"), "job")
     question_id = accept_task(bob_node).send_update("twice", "input_required")

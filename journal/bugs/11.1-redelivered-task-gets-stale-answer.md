@@ -34,3 +34,8 @@ them do fail it, as `rejected`.
 
 The Rust library acknowledges a skipped answer if the handler detaches its task, as it does all input of a detached task. A release would
 offer it to the same server again, and a rejection would fail the open task. `detaching_handler_acknowledges_no_skipped_answer` in `crates/cli/tests/cli` is expected to fail.
+
+No settlement is right at that moment: an acknowledgement or an eviction reports `delivered`, and a rejection, or a release that
+the server then rejects, ends a task that must continue. Keeping the claim until the task ends was rejected on reading, without a trial.
+The server's exit would release the claim, with the same result, and after a node's restart it would take a slot of `max_in_flight`. A fix
+needs a new settlement and a failure reason that ends no task at either node. There was no time to attempt that.

@@ -33,5 +33,8 @@ One more open poll per `send_request`. A late reply to another running server's 
 ## Remaining
 
 A server that starts while another one has lost its connection to the node can show that one's reply in `read_inbox`, and
-`send_request` then times out. The new server cannot distinguish this from a restart of the only server, whose late reply it shows at
-once. Waiting 50 s in both cases would close the gap, but the first read of each new run would miss that reply.
+`send_request` then times out.
+
+No fix keeps the promise of 6.4. In one history the first server has exited, and in the other it is paused and its connection is closed.
+The node has the same reply in the same queue, with no consumer. The new server must return the reply at its first read in the first
+history (`test_late_reply_waits_for_the_next_run`), and must not in the second. Waiting 50 s in both would make each restart miss that reply.

@@ -32,4 +32,4 @@ In `clients/conformance/test_task_updates.py`: `test_redelivered_task_does_not_t
 
 ## Cost
 
-Such input is read after the attempt's own answers. Beyond 64 messages it is skipped, and fails as unread input does. One row per answered task of a worker with `redeliver`.
+Such input is read after the attempt's own answers. Skipping it beyond 64 messages was bug 35.1. One row per answered task of a worker with `redeliver`.

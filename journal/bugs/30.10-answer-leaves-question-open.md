@@ -19,10 +19,15 @@ open one for as long as the task lasts.
 
 ## Fix
 
-None was attempted. Two designs were rejected on reading, since each brings back the swapped answers of 21.2. Dropping the
+Two designs were rejected on reading, since each brings back the swapped answers of 21.2. Dropping the
 superseded questions at `working` also drops the question of a dead attempt when the next one starts, and an update does not tell
 the requester's node its attempt. Dropping them once `GET` has returned a later question lets any observer of the task redirect
-another process's answer. A fix needs the attempt in the worker's updates.
+another process's answer.
+
+No fix exists, even with the attempt in the worker's updates. A consumer receives Q1, the worker sets `working` and asks Q2, some process
+reads the task, and an answer without `reply_to` follows. In one history the reader of the task answers Q2. In the other that reader is a
+monitor, and the consumer answers Q1. The node gets the same calls. Closing Q2, which the first history needs, gives the worker the
+answer to Q1 as the answer to Q2 in the second. Refusing the update leaves Q2 open too, and withholds the answer.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # 30.6 A repeated `update_task` marks the next question as answered
 
-State: partly fixed
+State: fixed
 
 ## Found by
 
@@ -20,15 +20,13 @@ The server chooses `reply_to` anew for a repetition and records that question as
 The server remembers the question and the messages of each update's first call, by its task, key and content. A repetition uses
 those. A call that was certainly not applied leaves no record.
 
+For an update of an earlier run, the node's response has `is_question_unanswered`, and the server then neither marks nor acknowledges
+the question. A flag for any repetition would not do, since the library repeats a first call whose response was lost.
+
 ## Tests
 
-In `tests/regressions/test_question_binding.py`: `test_repeated_update_leaves_the_next_question_to_be_answered`. Its case `later` is expected to fail.
+In `tests/regressions/test_question_binding.py`: `test_repeated_update_leaves_the_next_question_to_be_answered`.
 
 ## Cost
 
-The server keeps up to 4,096 records, in memory.
-
-## Remaining
-
-If a model repeats an update of an earlier run of the MCP server after it has read the task's next question, that question counts as
-answered for this run, so its real answer needs `question_handle`.
+The server keeps up to 4,096 records, in memory. One optional field in a response.

@@ -31,3 +31,8 @@ A plain message can wait for a dead owner's lease.
 ## Remaining
 
 A busy owner gets its task's update ahead of earlier messages, and other tasks' messages pass an update whose owner does not poll (`tests/regressions/test_task_order.py`).
+
+No fix exists for either case, given `max_in_flight` and that a task's updates go only to its owner. The first is shown above. For the
+second, let the stream hold the update U of task A and then the request of task B. A's owner renews its lease, but polls again only once
+B has a result. U can go to no other consumer, so holding B for it is a deadlock. The node sees the same renewals from an owner that
+will poll in a moment, so any finite wait lets B pass in some history.

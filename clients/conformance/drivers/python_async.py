@@ -151,10 +151,12 @@ async def handle_task(
             answer = await anext(task)
             records.print_record("input_headers", answer.headers)
             return answer.payload
-        case "interview":
+        case "interview" | "upload":
             answers = []
             for question in ("first", "second"):
                 await task.send_update(question, state="input_required")
+                answers.append((await anext(task)).payload)
+            while request.payload == "upload" and answers[-1] != "end":
                 answers.append((await anext(task)).payload)
             return ",".join(answers)
         case "collect":

@@ -145,10 +145,12 @@ def handle_task(agent: zoweave.Agent, request: zoweave.Message, task: zoweave.Ta
             answer = next(iter(task))
             records.print_record("input_headers", answer.headers)
             return answer.payload
-        case "interview":
+        case "interview" | "upload":
             answers = []
             for question in ("first", "second"):
                 task.send_update(question, state="input_required")
+                answers.append(next(iter(task)).payload)
+            while request.payload == "upload" and answers[-1] != "end":
                 answers.append(next(iter(task)).payload)
             return ",".join(answers)
         case "collect":

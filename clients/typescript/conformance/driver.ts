@@ -198,11 +198,17 @@ async function handleTask(request: Message, task: Task): Promise<unknown> {
       printRecord("input_headers", answer?.headers);
       return answer?.payload;
     }
-    case "interview": {
+    case "interview":
+    case "upload": {
       const answers = [];
       for (const question of ["first", "second"]) {
         await task.sendUpdate(question, "input_required");
         answers.push((await task.receiveUpdate())?.payload);
+      }
+      while (request.payload === "upload" && answers.at(-1) !== "end") {
+        const input = await task.receiveUpdate();
+        if (!input) break;
+        answers.push(input.payload);
       }
       return answers.join();
     }

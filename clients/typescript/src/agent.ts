@@ -34,6 +34,8 @@ export class Agent {
   readonly #replies: ReplyQueue;
   readonly #createConsumer: (options: ConsumerOptions) => Consumer;
   readonly #servers: Server[] = [];
+  /** The send ids of the last listing, by message id and this handle's send id at that time. */
+  #listedSendIds = new Map<string, string | undefined>();
 
   /** @internal */
   constructor(transport: Transport, leases: LeaseKeeper, info: AgentJson) {
@@ -71,7 +73,9 @@ export class Agent {
 
   /** Ends a pending message. Returns whether it is certain that no handler got it. */
   async cancelMessage(messageId: string): Promise<boolean> {
-    const sendId = this.#sender.tracker.getSendId(String(messageId).toLowerCase());
+    const id = String(messageId).toLowerCase();
+    const ownSendId = this.#sender.tracker.getSendId(id);
+    const sendId = ownSendId && (this.#listedSendIds.get(`${id}/${ownSendId}`) ?? ownSendId);
     const query = sendId ? `?send_id=${sendId}` : "";
     const path = `/v1/agents/${this.name}/messages/${encodeURIComponent(messageId)}${query}`;
     const { failure } = await this.#sender.transport.retryRequest<OutcomeJson>("DELETE", path);
@@ -83,6 +87,10 @@ export class Agent {
     const page = await this.#sender.transport.retryRequest<{ items: PendingMessageJson[] }>(
       "GET",
       path,
+    );
+    const { tracker } = this.#sender;
+    this.#listedSendIds = new Map(
+      page.items.map(({ id, send_id }) => [`${id}/${tracker.getSendId(id) ?? ""}`, send_id]),
     );
     return page.items.map(decodePendingMessage);
   }

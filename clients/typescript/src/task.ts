@@ -17,7 +17,7 @@ import {
 /** The time between a waiting reader's queries: while a message is due, and otherwise. */
 const DUE_QUERY_DELAY_MS = 1000;
 const IDLE_QUERY_DELAY_MS = 5000;
-/** Further input that follows a skipped answer is skipped too. */
+/** Further deferred input counts toward the limit of kept claims, beyond which the task fails. */
 const MAX_DEFERRED_COUNT = 64;
 
 /** How a handle was created. `request` is present for a worker. */
@@ -238,8 +238,10 @@ export class Task {
       this.#answeredCount = this.#askedIds.size;
       if (this.#askedIds.has(replyTo)) this.#answeredIds.add(replyTo);
     } else if (this.#hasSkippedAnswer && this.#isAwaitingAnswer() && !message.task?.state) {
-      if (this.#deferredInputs.length < MAX_DEFERRED_COUNT) this.#deferredInputs.push(message);
-      else this.#route.keepClaim(message, "reject");
+      this.#deferredInputs.push(message);
+      if (this.#deferredInputs.length > MAX_DEFERRED_COUNT) {
+        this.#route.keepClaim(message, "reject");
+      }
       return undefined;
     }
     router.settleMessage(this.id, message, "acknowledge");

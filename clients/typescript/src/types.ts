@@ -177,6 +177,7 @@ export interface TaskChangeJson {
 
 export interface PendingMessageJson {
   id: string;
+  send_id?: string;
   recipient: string;
   expires_at: number;
   age_ms: number;

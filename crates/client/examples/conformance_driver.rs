@@ -302,10 +302,13 @@ async fn handle_task(
             print_record("input_headers", json!(answer.headers));
             Ok(answer.payload)
         }
-        "interview" => {
+        name @ ("interview" | "upload") => {
             let mut answers = Vec::new();
             for question in ["first", "second"] {
                 task.send_update(Some(TaskState::InputRequired), question.into()).await?;
+                answers.push(receive_text(&task).await?);
+            }
+            while name == "upload" && answers.last().is_some_and(|text| text != "end") {
                 answers.push(receive_text(&task).await?);
             }
             Ok(answers.join(",").into())

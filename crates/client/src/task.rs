@@ -19,7 +19,7 @@ const DUE_QUERY_DELAY: Duration = Duration::from_secs(1);
 const IDLE_QUERY_DELAY: Duration = Duration::from_secs(5);
 /// Each half holds the most claims that a node gives one consumer, and so can offer again.
 const READ_ID_CAPACITY: usize = 4 * limits::MAX_BATCH_ITEMS;
-/// Further input that follows a skipped answer is skipped too.
+/// Further deferred input counts toward the limit of kept claims, beyond which the task fails.
 const MAX_DEFERRED_COUNT: usize = 64;
 
 /// The requester's or the worker's handle of a task. Clones share the received updates.
@@ -382,9 +382,8 @@ impl Task {
             && questions.is_awaiting_answer()
             && message.task_state().is_none()
         {
-            if questions.deferred_inputs.len() < MAX_DEFERRED_COUNT {
-                questions.deferred_inputs.push_back(message.clone());
-            } else {
+            questions.deferred_inputs.push_back(message.clone());
+            if questions.deferred_inputs.len() > MAX_DEFERRED_COUNT {
                 route.keep_claim(message, Settlement::Reject);
             }
             return false;

@@ -42,6 +42,8 @@ class AsyncAgent:
         self._create_consumer = partial(Consumer, transport, leases, self.name)
         self._replies = ReplyQueue(self._create_consumer)
         self._servers: list[AsyncServer] = []
+        # The send ids of the last listing, by message id and this handle's send id at that time.
+        self._listed_send_ids: dict[tuple[str, str | None], str | None] = {}
 
     async def send(self, to: str, payload: object, **options: Unpack[SendOptions]) -> str:
         """Returns the message's id once it is delivered. Raises DeliveryError if it fails."""
@@ -65,14 +67,22 @@ class AsyncAgent:
     async def cancel_message(self, message_id: str) -> bool:
         """Ends a pending message. Returns whether it is certain that no handler got it."""
         path = f"/v1/agents/{self.name}/messages/{quote(message_id, safe='')}"
-        if send_id := self._sender.tracker.get_send_id(message_id.lower()):
+        own_send_id = self._sender.tracker.get_send_id(message_id.lower())
+        if send_id := own_send_id and self._listed_send_ids.get(
+            (message_id.lower(), own_send_id), own_send_id
+        ):
             path += f"?send_id={send_id}"
         outcome = await self._sender.transport.retry_request("DELETE", path)
         return outcome.get("failure", {}).get("may_have_been_processed") is False
 
     async def list_pending_messages(self, limit: int = 1000) -> list[PendingMessage]:
         path = f"/v1/outbox/messages?agent={self.name}&limit={limit}"
-        return list((await self._sender.transport.retry_request("GET", path))["items"])
+        items = (await self._sender.transport.retry_request("GET", path))["items"]
+        get_send_id = self._sender.tracker.get_send_id
+        self._listed_send_ids = {
+            (item["id"], get_send_id(item["id"])): item.get("send_id") for item in items
+        }
+        return list(items)
 
     async def request(self, to: str, payload: object, **options: Unpack[SendOptions]) -> Message:
         """Returns the recipient's reply. Raises TimeoutError after ttl, by default 60 seconds."""

@@ -14,7 +14,7 @@ _QUESTION_STATES = frozenset({"input_required", "auth_required"})
 # Seconds between a waiting reader's queries: while a message is due, and otherwise.
 _DUE_QUERY_DELAY = 1
 _IDLE_QUERY_DELAY = 5
-# Further input that follows a skipped answer is skipped too.
+# Further deferred input counts toward the limit of kept claims, beyond which the task fails.
 _MAX_DEFERRED_COUNT = 64
 
 
@@ -287,9 +287,8 @@ class WorkerTask(AsyncTask):
             if message.reply_to in self._asked_ids:
                 self._answered_ids.add(message.reply_to)
         elif self._has_skipped_answer and self._is_awaiting_answer() and not message.task_state:
-            if len(self._deferred_inputs) < _MAX_DEFERRED_COUNT:
-                self._deferred_inputs.append(message)
-            else:
+            self._deferred_inputs.append(message)
+            if len(self._deferred_inputs) > _MAX_DEFERRED_COUNT:
                 route.keep_claim(message, "reject")
             return None
         route.router.settle_message(self.id, message, "acknowledge")

@@ -16,13 +16,12 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use zoweave_client::types::{
     AgentId, ApiError, ErrorCode, MessageId, Name, ReceivedMessage, SendId, Settlement, TaskId,
-    TaskState,
 };
 use zoweave_client::{Agent, Error, Result, generate_name, to_milliseconds};
-use zoweave_types::collections::Cache;
 
 use super::claims::{Claim, Claimer};
 use super::content::{describe_message, is_last_part};
+use super::questions::ReadQuestions;
 use super::requests::KnownRequests;
 use super::tool::{CallContext, MAX_CALL_DURATION, PROBE_TIMEOUT, limit_query};
 
@@ -39,9 +38,7 @@ const LATE_REPLY_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a read waits for a listed reply, which another server may have taken.
 const LATE_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 /// A later cancellation has not crossed its call's result: clients also cancel finished calls.
-const MAX_CROSSING_DELAY: Duration = Duration::from_secs(2);
-/// For a task beyond this count, the node determines the question that an update answers.
-const QUESTION_CAPACITY: usize = 4096;
+pub(super) const MAX_CROSSING_DELAY: Duration = Duration::from_secs(2);
 
 pub(super) struct Inbox {
     agent: Agent,
@@ -63,8 +60,7 @@ struct Messages {
     /// Each message is paired with its handle.
     recent: VecDeque<(String, ReceivedMessage)>,
     awaited_queues: HashSet<Name>,
-    /// For each task, the last question that the model has read, or `None` once it is answered.
-    read_questions: Cache<TaskId, Option<MessageId>>,
+    read_questions: ReadQuestions,
 }
 
 struct HeldMessage {
@@ -112,7 +108,7 @@ impl Inbox {
             unacknowledged: Vec::new(),
             recent: VecDeque::new(),
             awaited_queues: HashSet::new(),
-            read_questions: Cache::new(QUESTION_CAPACITY),
+            read_questions: ReadQuestions::default(),
         });
         let own_queue_prefix = format!("{REPLY_QUEUE_PREFIX}{}", generate_handle());
         let inbox = Arc::new(Self {
@@ -167,23 +163,29 @@ impl Inbox {
         limit_query(PROBE_TIMEOUT, query).await.map(drop)
     }
 
-    /// Returns `Some(None)` if the model has answered the last question that it has read.
+    /// Returns `Some(None)` if the model has read no question that it has not answered.
     pub fn get_read_question(&self, task_id: TaskId) -> Option<Option<MessageId>> {
-        self.lock_messages().read_questions.get(&task_id).copied()
+        self.lock_messages().read_questions.get_last_id(task_id)
+    }
+
+    pub fn record_new_task(&self, task_id: TaskId) {
+        self.lock_messages().read_questions.record_new_task(task_id);
     }
 
     /// Whether the client may have discarded the result with the last question of the task.
     pub fn is_read_question_uncertain(&self, task_id: TaskId) -> bool {
         let question_id = self.get_read_question(task_id).flatten();
-        self.lock_messages().unacknowledged.iter().any(|held| {
-            held.visibility == Visibility::Cancelled && Some(held.claim.message.id) == question_id
-        })
+        let mut messages = self.lock_messages();
+        question_id.is_some_and(|id| messages.read_questions.is_uncertain((task_id, id)))
+            || messages.unacknowledged.iter().any(|held| {
+                held.visibility == Visibility::Cancelled
+                    && Some(held.claim.message.id) == question_id
+            })
     }
 
     pub fn record_answer(&self, task_id: TaskId, question_id: Option<MessageId>) {
-        let questions = &mut self.lock_messages().read_questions;
-        if questions.get(&task_id).copied() == Some(question_id) {
-            questions.insert(task_id, None);
+        if let Some(question_id) = question_id {
+            self.lock_messages().read_questions.record_answer((task_id, question_id));
         }
     }
 
@@ -239,19 +241,22 @@ impl Inbox {
     }
 
     /// Gives a handle to a message that needs no acknowledgement, and returns its description.
-    pub fn add_message(&self, message: ReceivedMessage) -> Value {
+    pub fn add_message(&self, message: ReceivedMessage, context: &CallContext) -> Result<Value> {
         let handle = generate_handle();
         let description = describe_message(&handle, &message, 0);
         let mut messages = self.lock_messages();
-        messages.record_question(&message);
+        self.build_visibility(context)?;
+        messages.read_questions.record_message(&message, Some(&context.id));
         messages.add_recent(handle, message);
-        description
+        Ok(description)
     }
 
     /// A cancellation can cross the result of its call, and the client then discards that result.
     /// The client may also have kept it, so the handles stay valid.
     pub fn handle_cancellation(&self, cancelled_id: &RequestId) {
-        for held in &mut self.lock_messages().unacknowledged {
+        let mut messages = self.lock_messages();
+        messages.read_questions.handle_cancellation(cancelled_id);
+        for held in &mut messages.unacknowledged {
             if let Visibility::Returned { call_id, returned_at } = &held.visibility
                 && call_id == cancelled_id
                 && returned_at.elapsed() < MAX_CROSSING_DELAY
@@ -432,7 +437,7 @@ impl Inbox {
         let description = describe_message(&handle, &claim.message, 0);
         let mut messages = self.lock_messages();
         let visibility = self.build_visibility(context)?;
-        messages.record_question(&claim.message);
+        messages.read_questions.record_message(&claim.message, None);
         self.requests.record_message(&claim.message);
         messages.unacknowledged.push(HeldMessage {
             handle: handle.clone(),
@@ -464,14 +469,6 @@ impl Drop for AwaitedQueue<'_> {
 }
 
 impl Messages {
-    fn record_question(&mut self, message: &ReceivedMessage) {
-        if let Some(task) = message.task
-            && matches!(task.state, Some(TaskState::InputRequired | TaskState::AuthRequired))
-        {
-            self.read_questions.insert(task.id, Some(message.id));
-        }
-    }
-
     fn add_recent(&mut self, handle: String, message: ReceivedMessage) {
         self.recent.push_front((handle, message));
         self.recent.truncate(RECENT_MESSAGE_COUNT);

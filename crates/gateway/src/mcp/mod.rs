@@ -8,6 +8,7 @@ mod content;
 mod inbox;
 mod messages;
 mod peers;
+mod questions;
 mod rate_limit;
 mod requests;
 mod tasks;

@@ -2,7 +2,9 @@
 
 use std::sync::{Mutex, MutexGuard};
 
-use zoweave_client::types::{ApiError, ReceivedMessage, SendId, TaskId, TaskInfo, TaskState};
+use zoweave_client::types::{
+    ApiError, ErrorCode, ReceivedMessage, SendId, TaskId, TaskInfo, TaskRole, TaskState, Timestamp,
+};
 use zoweave_types::collections::Cache;
 
 /// For a task beyond this count, an update applies to the node's present task with its id.
@@ -14,6 +16,7 @@ pub(super) struct KnownRequests(Mutex<Cache<TaskId, KnownRequest>>);
 #[derive(Clone, Copy)]
 struct KnownRequest {
     send_id: SendId,
+    deadline: Timestamp,
     attempt: Option<u32>,
     /// The model has been told that the task has ended.
     has_ended: bool,
@@ -29,16 +32,26 @@ impl Default for KnownRequests {
 
 impl KnownRequests {
     pub fn record_message(&self, message: &ReceivedMessage) {
-        let Some(task) = message.task.filter(|task| task.state == Some(TaskState::Submitted))
-        else {
+        let Some(task) = message.task else { return };
+        let (mut requests, send_id, deadline) =
+            (self.lock_requests(), message.send_id, task.deadline);
+        if task.state != Some(TaskState::Submitted) {
+            // Another process of the requester has opened a later task with this id.
+            if task.role == TaskRole::Requester
+                && requests.get(&task.id).is_some_and(|known| known.deadline < deadline)
+            {
+                requests.remove(&task.id);
+            }
             return;
-        };
-        let (mut requests, send_id) = (self.lock_requests(), message.send_id);
+        }
         let is_ambiguous = requests.remove(&task.id).is_some_and(|earlier| {
             !earlier.has_ended && (earlier.send_id != send_id || earlier.is_ambiguous)
         });
         let attempt = Some(message.attempt);
-        requests.insert(task.id, KnownRequest { send_id, attempt, has_ended: false, is_ambiguous });
+        requests.insert(
+            task.id,
+            KnownRequest { send_id, deadline, attempt, has_ended: false, is_ambiguous },
+        );
     }
 
     /// Records a task that the model has opened or updated.
@@ -48,11 +61,26 @@ impl KnownRequests {
         let known = requests.remove(&task.id).filter(|known| known.send_id == send_id);
         let request = KnownRequest {
             send_id,
+            deadline: task.deadline,
             attempt: known.and_then(|known| known.attempt),
             has_ended: task.state.is_terminal(),
             is_ambiguous: known.is_some_and(|known| known.is_ambiguous),
         };
         requests.insert(task.id, request);
+    }
+
+    /// Fails if `task` precedes the one that the model knows by its id, which a restore has erased.
+    pub fn check_task(&self, task: &TaskInfo) -> Result<(), ApiError> {
+        if self.lock_requests().get(&task.id).is_some_and(|known| {
+            task.request_send_id != Some(known.send_id) && task.deadline < known.deadline
+        }) {
+            let message = format!(
+                "the node has no record of task {}, only of an earlier task with that id",
+                task.id
+            );
+            return Err(ApiError::new(ErrorCode::NotFound, message));
+        }
+        Ok(())
     }
 
     /// Returns the `request_send_id` and the `attempt` of an update.

@@ -92,7 +92,7 @@ impl McpServer {
             None if state.is_none() && self.inbox.is_read_question_uncertain(id) => {
                 let message = format!(
                     "the call that returned the last question of task {id} was cancelled; \
-                     pass question_handle, or call read_inbox to read that question first"
+                     pass question_handle, or first repeat that call of read_inbox or get_task"
                 );
                 return Err(ApiError::invalid_request(message).into());
             }
@@ -140,6 +140,9 @@ impl McpServer {
         };
         let task = self.agent.submit_task(request).await?.task;
         self.inbox.requests.record_change(&task);
+        if task.state == TaskState::Submitted {
+            self.inbox.record_new_task(task.id);
+        }
         build_result(json!(task))
     }
 
@@ -214,15 +217,20 @@ impl McpServer {
     /// Returns a task's state, with its open question or its result. If it has a `reason`, such as
     /// a restore or its deadline, it has failed, perhaps with no message: stop working on it.
     #[tool(annotations(read_only_hint = true))]
-    async fn get_task(&self, Parameters(arguments): Parameters<GetArguments>) -> ToolResult {
+    async fn get_task(
+        &self,
+        Parameters(arguments): Parameters<GetArguments>,
+        context: CallContext,
+    ) -> ToolResult {
         let id = parse_argument("task_id", &arguments.task_id)?;
         let query = self.agent.client().get_task_details(self.agent.name(), id, Default::default());
         let task = limit_query(MAX_CALL_DURATION, query).await?;
+        self.inbox.requests.check_task(&task.info)?;
         let messages = [("question", task.question), ("result", task.result)];
         let mut description = json!(task.info);
         for (field, message) in messages {
             if let Some(message) = message {
-                description[field] = self.inbox.add_message(message);
+                description[field] = self.inbox.add_message(message, &context)?;
             }
         }
         build_result(description)
