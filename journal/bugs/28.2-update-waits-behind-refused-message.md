@@ -39,4 +39,5 @@ restart.
 ## Remaining
 
 An update still waits behind a message of over 16 KiB, or behind more than the bucket admits. A fix needs a hub that delivers
-later envelopes while it keeps a refused one, and updates that take effect out of their stream's order. That was not tried.
+later envelopes while it keeps a refused one, and updates that take effect out of their stream's order. There was no time to attempt that.
+A higher limit is no fix: whatever space the node has, a peer can send more than that before its update.

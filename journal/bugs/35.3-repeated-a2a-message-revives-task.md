@@ -18,7 +18,7 @@ opens the next generation's marker, which hides the failed one.
 
 ## Fix
 
-None was attempted. Store a digest of the `messageId` with the marker.
+There was no time to attempt one. Store a digest of the `messageId` with the marker.
 
 ## Tests
 

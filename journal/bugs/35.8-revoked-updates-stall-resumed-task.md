@@ -18,7 +18,7 @@ them in `unread_count`. A handle yields the stored result only once at most one 
 
 ## Fix
 
-None was attempted. Count the updates that no consumer can claim apart from `unread_count`.
+There was no time to attempt one. Count the updates that no consumer can claim apart from `unread_count`.
 
 ## Tests
 

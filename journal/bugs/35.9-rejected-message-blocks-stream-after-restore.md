@@ -18,7 +18,7 @@ order. The fix of 10.5 therefore does not count it as finished.
 
 ## Fix
 
-None was attempted. Give the failure of a message that was claimed in order a marker of its own.
+There was no time to attempt one. Give the failure of a message that was claimed in order a marker of its own.
 
 ## Tests
 

@@ -40,4 +40,4 @@ other it has not canceled. The worker's node has received the same, and must off
 
 Behind a full inbox it is the same history at the node, since the cancellation follows messages that the node has refused. Waiting for
 it is a deadlock, because only offering the request frees space. A cancellation outside its stream's order would fix that case; it
-changes the hubs' mailboxes and was not attempted.
+changes the hubs' mailboxes and there was no time to attempt it.

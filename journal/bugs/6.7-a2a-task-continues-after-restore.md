@@ -42,3 +42,5 @@ The first case has no fix in the gateways. In one history this agent started the
 the same restores happened, and a direct client of the A2A agent started the task. Both nodes and both gateways have the same state, and
 the agent gives the same answers. The second task must continue (`test_restore_of_a_subscriber_does_not_cancel_the_task`). The other two
 cases bound the nodes' open tasks, since a client need never end or read its A2A task.
+Any finite bound has this gap: once its marker is
+dropped, such a task looks like that of the second history.
