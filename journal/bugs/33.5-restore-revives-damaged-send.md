@@ -1,0 +1,33 @@
+# 33.5 A sender's restore delivers a message that had failed as `payload_damaged`
+
+State: open
+
+## Found by
+
+An independent model that tested outcomes, cancellations and the relay.
+
+## Symptom
+
+A message failed as `payload_damaged` at its sender, and its successor was delivered. After a restore of the sender, the failed message was
+processed, out of order, and its outcome changed to `delivered`. The failure had `may_have_been_processed`.
+
+## Cause
+
+`fail_damaged_message` in `crates/node/src/messaging/outbox/failures.rs` does not call `log_failure`, and `LOGGED_REASONS` lacks the reason.
+`fail_revoked_send` logs nothing either, but was not tested.
+
+## Fix
+
+None was attempted. Log these failures like a cancellation.
+
+## Tests
+
+In `tests/regressions/test_surviving_copies.py`, expected to fail: `test_restore_of_the_sender_does_not_revive_its_failed_message`.
+
+## Cost
+
+None.
+
+## Remaining
+
+A message that failed as `payload_damaged` at its sender is delivered after its successors if that node is restored from a backup with the intact payload.
