@@ -1,6 +1,6 @@
 # 13.9 A rotation and a clean stop discard receipts
 
-State: open
+State: partly fixed
 
 ## Found by
 
@@ -17,23 +17,29 @@ The rotation revokes the key of the receipt in the sender's mailbox. The fix of 
 
 ## Fix
 
-None is in the code. Commit `72717209` seals the receipts of unexpired deliveries again at each rotation, and makes the rotation's reply and a graceful
-stop wait for that. No hub tells a node whether a receipt has arrived, so it repeats up to 4,096. The test below passed with it.
+After a rotation, the node seals the receipts of the agent's unexpired deliveries again (`inbox/receipt_resealing.rs`). The rotation's reply and a
+graceful stop wait for that, as for messages. A page is queued only once all other receipts have left.
 
-It was withdrawn, because three scripts in `counterexamples.rs` then no longer failed without their rules: `RecordHoldsFence`,
-`LogAdoptedInRecoveryCommit` and `DetachedRotationIsRecovery`. Probably the repeated receipts advance the state version, which exposes those restores
-by itself. Either such a receipt must advance no version, or the scripts need a recipient without unexpired records.
-The same build, which had five other fixes too, raised a false `restored` alert in seed 1463. That was not traced.
+No hub tells a node whether a receipt has arrived. Repeating all would take 8.6 million receipts for each rotation at 100 messages a second,
+so the scan ends after 4,096 records. It visits the senders round-robin. Receipts of failures are omitted, since each would add up to three entries to the
+session log, where they displace claims.
+
+## Failed attempt
+
+In `72717209`, a repeated receipt advanced the state version. That exposed the restores of three scripts in `counterexamples.rs` even without their rules.
+Such a receipt has no new effect, so it now advances no version, and those scripts are unchanged. The same build raised a false alert in seed 1463.
+We suspected this fix, but the cause was [37.1](37.1-crash-undoes-end-of-restore.md).
 
 ## Tests
 
-`tests/regressions/test_key_changes.py`: `test_receipt_survives_a_rotation_and_a_stop` (expected to fail).
+`test_receipt_survives_a_rotation_and_a_stop` in `tests/regressions/test_key_changes.py`, and `crates/sim/tests/scripted/identity/resealing.rs`, where
+`receipts_beyond_the_resealing_limit_survive_a_rotation_and_a_stop` is the expected failure.
 
 ## Cost
 
-None.
+Up to 4,096 receipts for each rotation, recovery or move of an agent. The effect on mass rotations was not measured.
 
 ## Remaining
 
-A sender that was offline gets `expired` with `may_have_been_processed` for a processed message, if the recipient rotates after
-its acknowledgement and then stays stopped until the expiry.
+An offline sender still gets `expired` with `may_have_been_processed` if its recipient rotates and then stays stopped until the expiry, and
+the message had failed there, the recipient has over 4,096 records of finished messages, or its process ended before it could repeat the receipts.

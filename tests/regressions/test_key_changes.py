@@ -9,7 +9,6 @@ from harness.checks import assert_promise
 from test_revoked_access import list_invitations, start_pair
 
 
-@pytest.mark.known_bug("13.9")
 def test_receipt_survives_a_rotation_and_a_stop(cluster):
     node, peer, _, bob = start_pair(cluster)
     message = node.send_message("alice", bob, "hello")

@@ -107,7 +107,7 @@ impl<'a> Agent<'a> {
         {
             Some("only the home hub can sign a notice for a new key, and it is away; wait for it, or move the agent".to_owned())
         } else if self.is_attached() && controller.resealing != ResealingState::Complete {
-            Some("undelivered messages are yet to be sealed with the new key, which needs the node to keep running".to_owned())
+            Some("undelivered messages or receipts are yet to be sealed with the new key, which needs the node to keep running".to_owned())
         } else if self.is_attached() || !controller.can_attach() {
             None
         } else if self.session.owner_proof_state == Some(OwnerProofState::MissingSecret) {

@@ -127,7 +127,11 @@ impl Messaging {
         task_commands.flush(services, outbox);
         inbox.flush(services);
         transport::transmit_receipts(services, transmitter);
+        while inbox.receipt_resealing.queue_next_page(services) {
+            transport::transmit_receipts(services, transmitter);
+        }
         outbox.flush(services, transmitter);
+        outbox.track_resealing(services, transmitter, &inbox.receipt_resealing);
         for (key, error) in transmitter.seal_queued(services) {
             outbox.handle_read_error(services, (key.sender, key.message_id), &error);
         }
@@ -250,7 +254,10 @@ impl Pipeline {
             }
             Event::AgentKeysAdded { agent } => {
                 self.transmitter.sealing.sealer.discard_keys();
-                self.outbox.skip_empty_resealing(services, agent);
+                self.inbox.receipt_resealing.handle_new_keys(services, agent);
+                if !self.inbox.receipt_resealing.is_unfinished(agent) {
+                    self.outbox.skip_empty_resealing(services, agent);
+                }
             }
             Event::AgentDetached { agent } => {
                 // A crash of this node before the next attach can end the agent's tasks.

@@ -23,6 +23,7 @@ mod poll;
 mod probes;
 mod pruning;
 mod queues;
+mod receipt_resealing;
 mod send_comparison;
 mod sender_checks;
 mod settle;
@@ -55,6 +56,7 @@ use self::downtime_expiry::DowntimeExpiry;
 use self::logged_claims::ClaimCollections;
 use self::mailbox_barriers::MailboxBarriers;
 use self::order::Gaps;
+pub(super) use self::receipt_resealing::ReceiptResealing;
 pub(super) use self::send_comparison::{derive_legacy_send_id, find_answered_expiry, is_claimed};
 use self::sender_checks::PendingChecks;
 use self::settle::{OverdueSettlements, Settlements};
@@ -92,6 +94,7 @@ pub(super) struct Inbox {
     /// For each agent that had claims at its latest attach, the version that reports them again.
     reported_claim_versions: HashMap<AgentId, StateVersion>,
     pub claim_collections: ClaimCollections,
+    pub receipt_resealing: ReceiptResealing,
     confirmation_timer: ConfirmationTimer,
     /// The unfinished messages that were dead letters.
     retried_messages: BTreeSet<InboxKey>,
@@ -136,6 +139,7 @@ impl Inbox {
             withheld_credit: WithheldCredit::default(),
             reported_claim_versions: HashMap::default(),
             claim_collections: ClaimCollections::default(),
+            receipt_resealing: ReceiptResealing::default(),
             confirmation_timer: ConfirmationTimer::default(),
             retried_messages: BTreeSet::new(),
             unreported_releases: UnreportedReleases::default(),
@@ -214,6 +218,7 @@ impl Inbox {
     pub fn handle_attach(&mut self, services: &mut Services, agent: AgentId) {
         self.mailbox_barriers.reset_barriers(agent, services.now().monotonic);
         self.unreported_releases.handle_attach(services, agent);
+        self.receipt_resealing.handle_attach(agent);
         // A report of an earlier epoch may have been lost, although a later version is confirmed.
         for key in self.consumers.list_claims(agent) {
             if let Some(message) = self.get_unfinished(services.store(), key) {
@@ -486,6 +491,7 @@ fn build_receipt(
         send: None,
         recipient_sequence_number: 0,
         needs_logged_claim: false,
+        is_resealed: false,
         follows_task_end: false,
         disposition,
     }

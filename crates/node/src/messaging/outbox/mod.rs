@@ -199,7 +199,6 @@ impl Outbox {
         self.flush_withdrawals(services, transmitter);
         self.start_due_resends(services);
         self.transmit_scheduled(services, transmitter);
-        self.track_resealing(services, transmitter);
     }
 
     pub fn usage(&self) -> Usage {

@@ -14,6 +14,7 @@ use super::stream::{Stream, StreamKey};
 use super::tables::PENDING;
 use crate::Event;
 use crate::identity::keys::ResealingState;
+use crate::messaging::inbox::ReceiptResealing;
 use crate::messaging::services::Services;
 use crate::messaging::transport::Transmitter;
 
@@ -49,7 +50,12 @@ impl Outbox {
         }
     }
 
-    pub(super) fn track_resealing(&mut self, services: &mut Services, transmitter: &Transmitter) {
+    pub fn track_resealing(
+        &mut self,
+        services: &mut Services,
+        transmitter: &Transmitter,
+        receipts: &ReceiptResealing,
+    ) {
         let (now, Resealing { attached_agents, backlogs, timers }) =
             (services.now().monotonic, &mut self.resealing);
         for agent in attached_agents.drain(..) {
@@ -84,7 +90,9 @@ impl Outbox {
             }
             // A detach can lose unanswered copies, and the next attach starts again.
             let state = match is_attached {
-                true if backlog.streams.is_empty() => ResealingState::Complete,
+                true if backlog.streams.is_empty() && !receipts.is_unfinished(agent) => {
+                    ResealingState::Complete
+                }
                 true if backlog.progressed_at + STALL_TIMEOUT <= now => ResealingState::Stalled,
                 _ => ResealingState::Running,
             };

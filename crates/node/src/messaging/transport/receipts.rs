@@ -37,6 +37,8 @@ pub struct Receipt {
     pub recipient_sequence_number: u32,
     /// The receipt waits for the confirmation of a report that lists its message.
     pub needs_logged_claim: bool,
+    /// The receipt only repeats an earlier one under a new key, so it advances no state version.
+    pub is_resealed: bool,
     /// See [`ReceiptContent::follows_task_end`].
     pub follows_task_end: bool,
     pub disposition: Disposition,
@@ -113,6 +115,11 @@ impl ReceiptQueue {
         if !is_hub_restarted {
             receipts.into_iter().for_each(|receipt| self.push(receipt));
         }
+    }
+
+    /// Whether no receipt waits for the step's budget or for a window.
+    pub fn is_drained(&self) -> bool {
+        self.scheduled.is_empty() && self.blocked.is_empty()
     }
 
     fn defer(&mut self, receipt: Receipt) {

@@ -103,7 +103,7 @@ impl Transmitter {
         self.sealing.credentials.record_peer_pin(recipient, sender, encryption_sequence_number);
     }
 
-    /// Adds a copy to this flush's batch. It has an outside effect, so the state version advances.
+    /// Adds a copy to this flush's batch. If it has a new outside effect, the state version advances.
     pub fn queue_transmission(
         &mut self,
         services: &mut Services,
@@ -111,7 +111,9 @@ impl Transmitter {
         plaintext: Plaintext,
     ) {
         let Transmission { link, lane, key, receipt, .. } = transmission;
-        services.identity.advance_version(services.context, key.sender);
+        if receipt.is_none_or(|receipt| !receipt.is_resealed) {
+            services.identity.advance_version(services.context, key.sender);
+        }
         let in_flight = receipt
             .map_or(InFlight::Message(key, transmission.queue.clone()), |receipt| {
                 InFlight::Receipt(Box::new(receipt))
