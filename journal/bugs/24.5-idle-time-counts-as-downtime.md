@@ -1,6 +1,6 @@
 # 24.5 Idle time before a restart counts as downtime, and delays expiries
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -17,8 +17,17 @@ Above `max_clock_skew`, that counts only after a hub's answer or a minute, which
 
 ## Fix
 
-Not attempted, for lack of time. The node could store its run time periodically while it has pending messages or open tasks.
+While a node has pending messages or open tasks, it stores its run time 60 times within `max_clock_skew`, and at most once a second. By default that is every 5 s.
+
+The measured downtime can still be too long by that interval, a timer's second and the second until the sync. No interval removes this: a node that
+crashes just after a write and one that crashes just before the next leave the same disk.
+
+We rejected counting the first `max_clock_skew` of any downtime at once. A start with a wrong clock would then expire five minutes of messages before a hub could contradict it.
 
 ## Tests
 
-`idle_time_before_a_restart_is_no_downtime` is the expected failure.
+In `crates/sim/tests/scripted/messaging/clock_errors.rs`: `idle_time_before_a_restart_is_no_downtime` and `idle_time_before_a_power_loss_delays_no_task_deadline`.
+
+## Cost
+
+One small write and sync in each interval, at an otherwise idle node with pending messages or open tasks.

@@ -134,8 +134,15 @@ impl ExpiryClock {
 
     /// Adds the run time to a batch that has other writes, at most once a second.
     pub(crate) fn save_run_time(&mut self, store: &mut Store) {
+        if store.has_writes() {
+            self.refresh_stored_run_time(store, Duration::ZERO);
+        }
+    }
+
+    /// Stores the run time if the stored one is at least `max_age`, and a second, behind.
+    pub fn refresh_stored_run_time(&mut self, store: &mut Store, max_age: Duration) {
         let run_time = self.run_time();
-        if store.has_writes() && self.stored_run_time <= Some(run_time - Duration::from_secs(1)) {
+        if self.stored_run_time <= Some(run_time - max_age.max(Duration::from_secs(1))) {
             store.put(&RUN_TIME, &(), &run_time);
             self.stored_run_time = Some(run_time);
         }

@@ -22,6 +22,8 @@ use crate::messaging::expiry::ExpiryTime;
 use crate::messaging::services::Services;
 
 const CLOCK_CORRECTION: Job = Job("outbox clock correction");
+/// How often a node with deadlines stores its run time within `max_clock_skew`.
+const RUN_TIME_WRITES_PER_SKEW: u32 = 60;
 
 #[derive(Default)]
 pub(super) struct ClockCorrection {
@@ -46,6 +48,17 @@ impl Outbox {
         let run_time = io.clock.run_time();
         let lower_bound = estimate_hub_time(&io.store, run_time);
         io.clock.enable_jump_check(lower_bound, max_skew);
+    }
+
+    /// The next start takes all time since the stored run time for downtime, which can delay deadlines.
+    /// While the node has any, their timers cause a flush every second.
+    pub(super) fn refresh_run_time(&self, services: &mut Services) {
+        if self.usage().message_count > 0 || services.tasks.has_open_tasks() {
+            let max_age =
+                services.context.config.settings.max_clock_skew / RUN_TIME_WRITES_PER_SKEW;
+            let io = &mut *services.context.io;
+            io.clock.refresh_stored_run_time(&mut io.store, max_age);
+        }
     }
 
     pub fn record_hub_time(&mut self, context: &mut Context, hub_time: Timestamp) {

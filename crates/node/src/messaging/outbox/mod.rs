@@ -192,6 +192,7 @@ impl Outbox {
         self.record_start(services);
         self.refusing_streams.clear();
         self.handle_clock_step(services);
+        self.refresh_run_time(services);
         self.continue_failure_scans(services);
         self.expire_messages(services);
         self.answer_due_waiters(services);

@@ -166,7 +166,6 @@ fn correction_of_a_slow_clock_counts_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "bug 24.5: the expiry is late")]
 fn idle_time_before_a_restart_is_no_downtime() {
     let (mut simulation, alice, bob) = start_pair();
     simulation.isolate_host(ALICE_NODE);
@@ -176,4 +175,26 @@ fn idle_time_before_a_restart_is_no_downtime() {
     simulation.restart_host(ALICE_NODE, StopKind::Kill);
     simulation.run_for(Duration::from_secs(7));
     assert!(simulation.get_result(message).is_some(), "bug 24.5: the expiry is late");
+}
+
+#[test]
+fn idle_time_before_a_power_loss_delays_no_task_deadline() {
+    let (mut simulation, alice, bob) = start_pair();
+    let idle_time = 2 * simulation.settings().max_clock_skew;
+    let timeout = idle_time + Duration::from_secs(20);
+    let request = OpenTaskRequest {
+        timeout_ms: Some(timeout.as_millis() as u64),
+        ..OpenTaskRequest::new(bob.address.clone(), "work")
+    };
+    let request = simulation.send_request(&alice, MessageRequest::OpenTask(request));
+    simulation.assert_delivered(request);
+    let task = TaskId::from_request(alice.id, simulation.get_message_id(request));
+    simulation.isolate_host(BOB_NODE);
+    simulation.run_for(idle_time);
+
+    simulation.restart_host(BOB_NODE, StopKind::PowerLoss);
+    simulation.run_for(Duration::from_secs(22));
+
+    let reason = simulation.get_task(&bob, task, Duration::ZERO).unwrap().reason;
+    assert_eq!(reason, Some(FailureReason::DeadlineExceeded));
 }
