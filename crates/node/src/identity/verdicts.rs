@@ -121,6 +121,9 @@ impl Identity {
                         if self.keys[id].witness_group() == self.keys.secrets.default_hub() {
                             mark_restore_checked(&mut context.io.store);
                         }
+                        // No output waits for the deletion of the restore marks. If a crash undid it,
+                        // a restore of the group would cause another recovery.
+                        context.io.request_sync();
                         let predecessor = self.sessions.take_predecessor(id, predecessor);
                         if predecessor != Predecessor::Same {
                             context.emit(Event::AttachmentReplaced { agent: id });

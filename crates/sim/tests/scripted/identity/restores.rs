@@ -238,3 +238,33 @@ fn delayed_login_of_a_dead_process_causes_no_conflict() {
         assert_eq!(list_alert_kinds(&simulation, NODE), [AlertKind::Restored]);
     }
 }
+
+#[test]
+fn crash_after_a_recovery_causes_no_second_one_at_a_group_restore() {
+    let options = Options { hub_count: 4, node_hubs: vec![0, 1], ..Options::default() };
+    let mut simulation = Simulation::start(options);
+    let alice = simulation.create_agent(0, "alice");
+    let backup = simulation.take_backup(NODE).with_restore_mark();
+    simulation.rotate_agent(&alice, RotateRequest::default());
+    simulation.run_for(5 * SECOND);
+    simulation.restore_host(NODE, &backup);
+    // A command's reply would wait for a sync.
+    simulation.wait_until(|simulation| {
+        simulation.history().observations().any(|observation| {
+            matches!(observation, zoweave_sim::Observation::Attached { fence: 1.., .. })
+        })
+    });
+    simulation.run_for(SECOND / 10);
+    simulation.stop_host(NODE, StopKind::PowerLoss);
+    simulation.run_for(5 * SECOND);
+
+    for hub in (0..4).map(Host::Hub) {
+        let backup = simulation.take_backup(hub).with_restore_mark();
+        simulation.restore_disk(hub, &backup);
+    }
+    simulation.start_stopped_hosts();
+    simulation.run_for(2 * WAIT);
+
+    simulation.check_promises().unwrap();
+    simulation.wait_for_state(&alice, AgentState::Attached);
+}
