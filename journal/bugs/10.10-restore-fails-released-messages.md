@@ -37,3 +37,5 @@ Up to two entries in the session log for each release.
 ## Remaining
 
 A restore still fails a released message as `outcome_unknown` if that release was not logged: it followed the message's eighth, its process did not attach afterwards, or it exceeded the agent's quota of 1,024 markers.
+
+A claim that carried its attempt's number could replace the markers, and so remove both limits. That changes the session log's entries, and was not attempted, for lack of time.

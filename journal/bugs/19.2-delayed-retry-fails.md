@@ -18,7 +18,7 @@ The recipient deletes a record `max_clock_skew` after its expiry, and keeps only
 
 None exists without keeping records for longer. In one history, the sender's lost state sent the retry's key, and in another a different key with the
 same expiry. Once the record is deleted, all disks are the same in both. Processing the retry would run the handler twice in the first.
-Keeping each record for 7 more days would tell them apart, at eight times the default number of records. That was not attempted.
+Keeping each record for 7 more days would tell them apart, at eight times the default number of records. That was not attempted, for lack of time.
 
 ## Tests
 

@@ -20,7 +20,9 @@ None exists for a missing entry, short of storing cancellations at further hubs.
 application cancels it, and the disk is rolled back in place. In another, the node crashes at the moment of that snapshot. Once the entry is lost,
 all disks are the same in both. The first forbids sending the message, so the second fails it too.
 
-For a full entry, a separate horizon for cancellations would help. That was not attempted.
+For a full entry, one marker for all of an agent's cancellations would help, with an expiry beyond the horizon, like `ChangedExpiries`. Its absence would
+show that nothing was canceled. It must be confirmed before each cancellation, but an attach repeats unconfirmed facts in the order of their expiries, 1,024 at a time.
+A mistake there would send a canceled message. It was not attempted, for lack of time.
 
 ## Tests
 

@@ -35,3 +35,7 @@ In `crates/sim/tests/scripted/messaging/missing_predecessors.rs`:
 ## Remaining
 
 If seven or more pending messages have ever earlier expiries, a stream can wait for its offline sender between two of those expiries.
+
+No copy of bounded size can fix that, since hubs keep nothing of a lost or expired copy. With enough pending messages, two lists of decreasing expiries
+yield the same last copy. Let the recipient get that copy, and the messages before the first difference. Its state is then the same in both histories, but
+between the two differing expiries one requires it to continue, and the other to wait for a live message. A longer list only raises the number seven.

@@ -20,6 +20,10 @@ it fails every logged claim. See [the measurements](../inbox-session-log.md#rece
 None is in the code. A primary that told the next process its last confirmed version could save the claims that it never confirmed,
 as under saturation. That cannot save one whose confirmation was in transit.
 
+No fix exists if the consumer is lost with the node. In one history the confirmation is lost. In another it arrives and the handler starts, just before the
+machine fails. The restored disk and all hubs are the same in both, and offering the message would run the second history's handler twice.
+Only a consumer that survives can tell them apart, which the failed attempt below relied on.
+
 ## Tests
 
 Expected to fail. In `crates/sim/tests/scripted/messaging/final_outcomes.rs`:
