@@ -20,23 +20,26 @@ in how many seeds each did. Narrowing them failed none of seeds 0 to 1,999.
 | Old tip after a group's loss: by a login, by a former group, at an acting primary, after a failback, or as a second event | Narrowed with bugs 4.4 to 4.6. At an acting primary and for a second event, any earlier loss still counts. | `TipLostByAllSigners` |
 | Dishonest home hub after two cosigners' restore | Unchanged: the restore must follow the round. | `DishonestHomeWithRestoredCosigners` |
 | Tip that was shown before a restore | Unchanged: bug 4.8 | Not counted |
-| Forks are submitted again | Only if no hub has reported the fork, or each that did was restored or removed. | `EvidenceLostByAllHolders` |
+| Forks are submitted again | Only if no hub has reported the fork, or each that did was restored or removed. | `EvidenceLostByAllHolders`, `UnreportedFork`, `UnwitnessedFork` |
 | A lost send needs no recovery | Deleted with bug 4.7 | |
 | Lost entry with intact disks | Deleted with bug 4.3 | |
-| Unclaimed mail after an incomplete import, for ever | The import must follow the message, or the sender must pin an earlier key or have cause to recover. | `IncompleteEntry` |
+| Unclaimed mail after an incomplete import, for ever | The import must follow the message, or the sender must pin an earlier key or have cause to recover. | `IncompleteEntry`, `EarlierIncompleteEntry` |
 | Lost claim after any pause or consumer stop | Pauses are deleted. The consumer's stop or the recovered agent's attach must follow the message or its task. | A cause |
-| False `unknown_recipient` | Narrowed with bug 4.10 | Not counted |
+| False `unknown_recipient` | Narrowed with bug 4.10 | `AgentLostByAllSigners`, `RemovedHomeOfRetiredAgent` |
 | Twice the largest offset of any clock, ever; `restored` after a fast clock | The range of the two nodes' offsets since the message or its task. For `rollback`, that of the home hubs. | `ClockError` |
 | Late outcome after a start, pause or clock step | Unchanged: it is P4's bound. The documented minute after a long downtime was added. | `UnconfirmedDowntime` |
-| Order after a sender's restore or clone; pools | Unchanged. Pools are bug 5.16, and are not counted. | `OrderAcrossOutboxes` |
+| Order after a sender's restore or clone; pools | Unchanged. Pools are bug 5.16. | `OrderAcrossOutboxes`, `OrderInPool` |
 | Any alert without an agent | `hub_clone` always fails, and `restored` needs a restore or a clone. Four health alerts of hubs stay unchecked. | `UncheckedHealthAlert` |
-| Late `restored`; `unconfirmed` after a lost attach | Unchanged. Only the first is counted. | `LateRestoreAlert` |
+| Late `restored`; `unconfirmed` after a lost attach | Unchanged | `LateRestoreAlert`, `LostAttach`, `UnconfirmedAfterGroupLoss` |
 | Falling mail fence, or an epoch without its predecessor | The cosigners' restore must follow the grant. | `EpochLostByAllSigners` |
 | A home hub's old tip before its failback; a restored voter | Unchanged | Not counted |
-| The final exchange is repeated without limit | At most five times, and only if each failed message's own sender or recipient recovered late. | Not counted |
+| The final exchange is repeated without limit | At most five times, and only if each failed message's own sender or recipient recovered late. | `RecoveryAfterHealing` |
 | The driver ends a `conflict` | Unchanged: an operator must. | |
 | Any expired update without a logged answer | Unchanged | `UnloggedExpiryOfUpdate` |
 | Pins are lost in a restore; a revoked key that was claimed before | Unchanged: P2 allows both. | |
+| `sender_restored` after any restart and an incomplete import | Only after a crash and a recovery, for a message that was neither transmitted nor created with `retry`. The history does not show whether a repeated call was the first to be stored. | `PossiblyLostCancellation` |
+| A lost entry after any hub of the view left the group | That hub must also have been stopped or paused, or had a faulty path to another hub, since the view's proposal. | `EntryAtUnreachableFormerMember` |
+| Lost claims and `unconfirmed` alerts of a cloned agent; a fork after a lost rotation; a peer that the history lacks | Unchanged | `ClonedAgent`, `ForkAfterLostKeyEvent`, `UnidentifiedPeer` |
 
 ## New checks and workloads
 

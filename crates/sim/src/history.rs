@@ -52,6 +52,11 @@ pub enum Observation {
         host: Host,
         offset_ms: i64,
     },
+    /// A fault of the path between two hubs began or ended. A reset or a delay ends at once.
+    PathChanged {
+        hubs: [usize; 2],
+        is_faulty: bool,
+    },
     /// The maintainers gave a hub the next version of the federation file.
     FederationPublished {
         federation: Federation,
@@ -134,6 +139,12 @@ pub enum Observation {
         id: MessageId,
         sender: Agent,
         request: Box<MessageRequest>,
+    },
+    /// `node` sent a hub a copy of the message.
+    MessageTransmitted {
+        node: usize,
+        sender: AgentId,
+        id: MessageId,
     },
     /// The node answered the send, with the message's task if it has one.
     MessageSubmitted {

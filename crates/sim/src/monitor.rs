@@ -7,7 +7,7 @@ use zoweave_protocol::wire::lookup::AnswerStatus;
 use zoweave_protocol::wire::session::{Intent, Login, LoginReply, Verdict};
 use zoweave_protocol::wire::view::{ViewBody, ViewRequest};
 use zoweave_protocol::wire::{GroupFrame, LookupFrame, RelayFrame, SessionFrame, ViewFrame};
-use zoweave_protocol::{Frame, HubId, Notice};
+use zoweave_protocol::{EnvelopeKind, Frame, HubId, Notice};
 
 use crate::log_monitor::LogMonitor;
 use crate::lookup_monitor::LookupMonitor;
@@ -108,6 +108,19 @@ impl FrameMonitor {
                 for event in submissions.iter().flat_map(|submission| submission.events.last()) {
                     let (agent, sequence_number) = (event.agent(), event.sequence_number());
                     record(Observation::EventsSubmitted { agent, sequence_number });
+                }
+            }
+            (
+                Host::Node(node),
+                _,
+                Frame::Relay(
+                    RelayFrame::Transfer(transfers) | RelayFrame::BackgroundTransfer(transfers),
+                ),
+            ) => {
+                let headers = transfers.iter().map(|transfer| &transfer.envelope.header);
+                for header in headers.filter(|header| header.kind == EnvelopeKind::Message) {
+                    let (sender, id) = (header.sender, header.message_id);
+                    record(Observation::MessageTransmitted { node, sender, id });
                 }
             }
             (Host::Hub(hub), _, Frame::Group(frame)) => inspect_group_frame(hub, frame, record),

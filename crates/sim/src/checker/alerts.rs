@@ -2,6 +2,7 @@
 
 use zoweave_protocol::{AgentId, AlertKind};
 
+use super::log_model::EntryLossCause;
 use super::model::{Attach, is_group_restore_alert};
 use super::{Check, Exemption, Model, ensure};
 use crate::history::Record;
@@ -61,8 +62,8 @@ fn has_cause(model: &Model, host: Host, kind: AlertKind, agent: AgentId) -> bool
     };
     let is_restarted = |host| model.get_host(host).start_index > attach_index;
     match kind {
-        AlertKind::Duplicity => model.may_be_forked(agent),
-        AlertKind::Clone => model.is_cloned(agent) || model.may_be_forked(agent),
+        AlertKind::Duplicity => model.explain_fork(agent),
+        AlertKind::Clone => model.is_cloned(agent) || model.explain_fork(agent),
         AlertKind::Rollback => {
             let error = model.clocks.compute_error(model.list_home_hubs(agent).map(Host::Hub), 0);
             model.apply_exemption(Exemption::ClockError, error > 2 * model.settings.max_clock_skew)
@@ -83,8 +84,20 @@ fn has_cause(model: &Model, host: Host, kind: AlertKind, agent: AgentId) -> bool
             // Neither side knows of an attach whose reply and attachment are both lost.
             let may_have_lost_attach = (has_lost_view || model.has_group_loss(agent))
                 && model.log.get_report_index(agent) < attach_index;
-            (model.log.is_lost_entry_explained(agent) || model.has_group_loss(agent))
-                && (is_restarted(host) || model.is_cloned(agent) || may_have_lost_attach)
+            let is_loss_explained = match model.log.get_loss_cause(agent) {
+                Some(EntryLossCause::Restore) => true,
+                Some(EntryLossCause::UnreachableFormerMember) => {
+                    model.apply_exemption(Exemption::EntryAtUnreachableFormerMember, true)
+                }
+                None => model.apply_exemption(
+                    Exemption::UnconfirmedAfterGroupLoss,
+                    model.has_group_loss(agent),
+                ),
+            };
+            is_loss_explained
+                && (is_restarted(host)
+                    || model.apply_exemption(Exemption::ClonedAgent, model.is_cloned(agent))
+                    || model.apply_exemption(Exemption::LostAttach, may_have_lost_attach))
         }
         _ => false,
     }

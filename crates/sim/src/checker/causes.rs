@@ -10,7 +10,7 @@ use zoweave_protocol::{AgentId, FailureReason, Instant, MessageId, TaskId, TaskS
 use super::message_model::{Message, get_identifier};
 use super::{Check, Exemption, Model, ensure};
 use crate::history::Record;
-use crate::{Host, MessageIndex, MessageRequest, Observation};
+use crate::{Host, MessageIndex, MessageRequest, Observation, StopKind};
 
 /// Expiries have a resolution of one millisecond.
 const EXPIRY_ROUNDING_ERROR: Duration = Duration::from_millis(1);
@@ -32,6 +32,10 @@ pub(super) struct CauseCheck {
     loaded_claims: BTreeSet<(AgentId, MessageId)>,
     /// The tasks that an application has tried to end.
     closed_tasks: BTreeSet<TaskId>,
+    /// When each node last stopped other than gracefully.
+    crash_indexes: BTreeMap<usize, usize>,
+    /// When each node last transmitted each message.
+    transmission_indexes: BTreeMap<(usize, AgentId, MessageId), usize>,
 }
 
 impl Check<'_> for CauseCheck {
@@ -64,12 +68,17 @@ impl Check<'_> for CauseCheck {
                     let may_be_below_fence = self.initial_pins.get(&index)
                         < self.fences.get(&recipient)
                         || model.may_have_recovered(message.sender.id);
-                    let start_index = if may_be_below_fence { 0 } else { message.creation_index };
                     ensure!(
                         self.may_have_claimed(model, recipient, (message.sender.id, outcome.id))
                             || model.apply_exemption(
                                 Exemption::IncompleteEntry,
-                                model.log.has_incomplete_import_since(recipient, start_index)
+                                model
+                                    .log
+                                    .has_incomplete_import_since(recipient, message.creation_index)
+                            )
+                            || model.apply_exemption(
+                                Exemption::EarlierIncompleteEntry,
+                                may_be_below_fence && model.has_incomplete_import(recipient)
                             ),
                         "{index:?} failed as {reason}, but no process had claimed it"
                     );
@@ -88,7 +97,8 @@ impl Check<'_> for CauseCheck {
                     .find_task_request(task.id)
                     .map_or(0, |request| request.creation_index);
                 ensure!(
-                    worker.is_none_or(|worker| self.may_have_lost_claim(model, worker, index)),
+                    check_peer(model, worker, |worker| self
+                        .may_have_lost_claim(model, worker, index)),
                     "task {} failed as outcome_unknown, but its worker lost no claim",
                     task.id
                 );
@@ -98,6 +108,12 @@ impl Check<'_> for CauseCheck {
             }
             Observation::SenderBlocked { sender, recipient } => {
                 _ = self.blocked_pairs.insert((sender, recipient))
+            }
+            Observation::Stopped { host: Host::Node(node), kind } if kind != StopKind::Graceful => {
+                _ = self.crash_indexes.insert(node, model.index)
+            }
+            Observation::MessageTransmitted { node, sender, id } => {
+                _ = self.transmission_indexes.insert((node, sender, id), model.index)
             }
             Observation::ConsumerRejects { node } => _ = self.rejecting_nodes.insert(node),
             Observation::NodeEvent { node, event: EventData::PinAdvanced { peer, tip, .. } } => {
@@ -136,7 +152,7 @@ impl CauseCheck {
         let origin_index = model.messages.get_origin_index(message);
         // A task ends with the reason of a failed message in either direction.
         let any_direction = |condition: &dyn Fn(AgentId, AgentId) -> bool| {
-            message.recipient.is_none_or(|recipient| {
+            check_peer(model, message.recipient, |recipient| {
                 condition(sender.id, recipient)
                     || (message.task.is_some() && condition(recipient, sender.id))
             })
@@ -160,22 +176,23 @@ impl CauseCheck {
                 host.restore_index > message.creation_index
                     || model.apply_exemption(
                         Exemption::PossiblyLostCancellation,
-                        message.task.is_none()
-                            && host.start_index > message.creation_index
-                            && model
-                                .log
-                                .has_incomplete_import_since(sender.id, message.creation_index),
+                        self.may_have_lost_cancellation(model, message),
                     )
             }
             OutcomeUnknown => any_direction(&|_, recipient| {
                 self.may_have_lost_claim(model, recipient, origin_index)
             }),
             // A retired agent's hub can leave the federation, and its log with it.
-            UnknownRecipient => (message.recipient).is_none_or(|agent| {
-                model.has_unreported_group_loss(agent)
-                    || (model.is_retiring(agent) && model.has_removed_home(agent))
+            UnknownRecipient => check_peer(model, message.recipient, |agent| {
+                model.apply_exemption(
+                    Exemption::RemovedHomeOfRetiredAgent,
+                    model.is_retiring(agent) && model.has_removed_home(agent),
+                ) || model.apply_exemption(
+                    Exemption::AgentLostByAllSigners,
+                    model.has_unreported_group_loss(agent),
+                )
             }),
-            Duplicitous => message.any_agent(|agent| model.may_be_forked(agent)),
+            Duplicitous => message.any_agent(|agent| model.explain_fork(agent)),
             Retired => message.any_agent(|agent| model.is_retiring(agent)),
             Blocked | Rejected | TooManyAttempts if message.recipient.is_none() => false,
             Blocked => any_direction(&|sender, recipient| {
@@ -200,7 +217,7 @@ impl CauseCheck {
                         > message.creation_index,
             ),
             _ if message.task.is_none() => false,
-            Conflict => model.is_cloned(sender.id) || model.may_be_forked(sender.id),
+            Conflict => model.is_cloned(sender.id) || model.explain_fork(sender.id),
             Restored => model.may_have_recovered(sender.id),
             PeerRestored => message.recipient.is_none_or(|agent| model.may_have_recovered(agent)),
             DeadlineExceeded => self.has_cause(model, message, Expired, now),
@@ -223,6 +240,18 @@ impl CauseCheck {
         }
     }
 
+    /// Bug 19.3: the node had not transmitted `message` when it crashed, which it cannot tell from a
+    /// rollback in place, and its sender has recovered with an incomplete entry since.
+    fn may_have_lost_cancellation(&self, model: &Model, message: &Message) -> bool {
+        let &Message { sender, id, creation_index, .. } = message;
+        let follows_creation = |index: Option<&usize>| index > Some(&creation_index);
+        matches!(message.request, MessageRequest::Send(request) if !request.retry)
+            && !follows_creation(self.transmission_indexes.get(&(sender.node, sender.id, id)))
+            && follows_creation(self.crash_indexes.get(&sender.node))
+            && model.get_attach(sender.node, sender.id).fence_index > creation_index
+            && model.log.has_incomplete_import_since(sender.id, creation_index)
+    }
+
     /// Whether `recipient` had claimed the message.
     fn may_have_claimed(
         &self,
@@ -236,11 +265,24 @@ impl CauseCheck {
     /// Whether `agent` may have lost a claim that it made after `index`, or cannot rule that out.
     fn may_have_lost_claim(&self, model: &Model, agent: AgentId, index: usize) -> bool {
         (self.interruption_indexes.get(&agent) > Some(&index) && model.may_have_recovered(agent))
-            || model.has_incomplete_import(agent)
-            || model.is_cloned(agent)
             || model
                 .list_nodes(agent)
                 .into_iter()
                 .any(|node| model.get_host(Host::Node(node)).consumer_stop_index > index)
+            || model.apply_exemption(
+                Exemption::IncompleteEntry,
+                model.log.has_incomplete_import_since(agent, index),
+            )
+            || model.apply_exemption(
+                Exemption::EarlierIncompleteEntry,
+                model.has_incomplete_import(agent),
+            )
+            || model.apply_exemption(Exemption::ClonedAgent, model.is_cloned(agent))
     }
+}
+
+/// Returns whether `condition` holds for `peer`, or the history does not identify it.
+fn check_peer(model: &Model, peer: Option<AgentId>, condition: impl Fn(AgentId) -> bool) -> bool {
+    peer.is_some_and(condition)
+        || model.apply_exemption(Exemption::UnidentifiedPeer, peer.is_none())
 }

@@ -30,8 +30,34 @@ pub enum Exemption {
     EvidenceLostByAllHolders,
     /// Bugs 2.7 and 2.11: unclaimed mail fails after a recovery with a missing or full entry.
     IncompleteEntry,
-    /// Bug 19.3: a restarted sender recovers with such an entry, which may have lost a cancellation.
+    /// Bug 2.11: that recovery preceded the message or its task.
+    EarlierIncompleteEntry,
+    /// Bug 19.3: a crashed sender recovers with such an entry, and fails an untransmitted message.
     PossiblyLostCancellation,
+    /// A group does not wait for the session log of a hub that has left it.
+    EntryAtUnreachableFormerMember,
+    /// An `unconfirmed` alert follows any earlier restore of the home hub and `t` cosigners.
+    UnconfirmedAfterGroupLoss,
+    /// A running node gets that alert, since the reply to its attach and its attachment are both lost.
+    LostAttach,
+    /// A clone explains that alert or a lost claim for the rest of a run.
+    ClonedAgent,
+    /// Bug 4.9: a node signs a second branch after it and its group have both lost a rotation.
+    ForkAfterLostKeyEvent,
+    /// Bug 4.10: a recipient is unknown after an unreported restore of its group.
+    AgentLostByAllSigners,
+    /// A retired recipient is unknown once its hub has left the federation.
+    RemovedHomeOfRetiredAgent,
+    /// No hub has reported a fork that was submitted under faults, so it is submitted again.
+    UnreportedFork,
+    /// The owner never attached at the fork's sequence number, so its agent is not checked further.
+    UnwitnessedFork,
+    /// An agent noticed the last fault only during the final exchange, which is then repeated.
+    RecoveryAfterHealing,
+    /// Bug 5.16: in a pool of consumers, a task's update overtakes an earlier message.
+    OrderInPool,
+    /// The history does not identify a message's recipient or a task's worker.
+    UnidentifiedPeer,
     /// A lost rotation that was in transit exposes a restore after an attach.
     LateRestoreAlert,
     /// A wrong clock of a host that takes part explains the time. For a worker's task, bug 5.15.

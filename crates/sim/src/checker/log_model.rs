@@ -21,9 +21,18 @@ pub(super) struct LogModel {
     unconfirmed_versions: BTreeMap<AgentId, StateVersion>,
     /// When each recovered agent last got no entry, or one with dropped claims.
     incomplete_imports: BTreeMap<AgentId, usize>,
-    /// For each agent, whether a stated limit explains its latest verdict `Unconfirmed`.
-    explained_losses: BTreeMap<AgentId, bool>,
+    /// For each agent, the stated limit that explains its latest verdict `Unconfirmed`.
+    explained_losses: BTreeMap<AgentId, Option<EntryLossCause>>,
     claim_digests: BTreeSet<[u8; 16]>,
+    /// The paths between hubs that have a fault. A stopped or paused hub is paired with itself.
+    outages: BTreeSet<[HubId; 2]>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum EntryLossCause {
+    Restore,
+    /// A hub that has left the group was unreachable, and the group does not wait for it.
+    UnreachableFormerMember,
 }
 
 #[derive(Default)]
@@ -41,6 +50,8 @@ struct GroupLog {
 #[derive(Default)]
 struct HubDisk {
     start_index: usize,
+    /// When an outage of the hub, or of one of its paths, last began or ended.
+    outage_index: usize,
     /// The highest counter that each cosigner has shown, unless restores of a majority lost it.
     stored_counters: BTreeMap<HubId, u64>,
     /// The `history_length` of the restored backup, until the hub opens it.
@@ -86,6 +97,11 @@ impl LogModel {
     pub fn apply_restore_alert(&mut self, hub: HubId, index: usize) {
         let disk = self.hubs.entry(hub).or_default();
         (disk.invalid_index, disk.undetected_restore) = (index, None);
+    }
+
+    pub fn apply_outage(&mut self, hubs: [HubId; 2], is_active: bool, index: usize) {
+        _ = if is_active { self.outages.insert(hubs) } else { self.outages.remove(&hubs) };
+        hubs.into_iter().for_each(|hub| self.hubs.entry(hub).or_default().outage_index = index);
     }
 
     pub fn apply_federation(&mut self, old: &Federation, new: &Federation, index: usize) {
@@ -157,12 +173,12 @@ impl LogModel {
                 self.groups.entry(home).or_default().proposals.entry(view).or_insert(index);
             }
             LogFact::EntryMissing { agent } => {
-                let is_explained = self.groups.keys().any(|&home| {
-                    self.stored_entries.contains_key(&(agent, home))
-                        && self.may_have_lost_entry(agent, home)
-                }) || find_home(agent)
-                    .is_some_and(|home| self.may_have_lost_entry(agent, home));
-                self.explained_losses.insert(agent, is_explained);
+                let homes = (self.groups.keys().copied())
+                    .filter(|&home| self.stored_entries.contains_key(&(agent, home)));
+                let causes = homes
+                    .chain(find_home(agent))
+                    .filter_map(|home| self.find_loss_cause(agent, home));
+                self.explained_losses.insert(agent, causes.min());
             }
             LogFact::ViewInstalled { home, view } => {
                 let group = self.groups.entry(home).or_default();
@@ -193,14 +209,20 @@ impl LogModel {
         }
     }
 
-    /// Whether a hub with the agent's entry was restored, or has left the group. Crashes and absences
-    /// never lose an entry.
-    fn may_have_lost_entry(&self, agent: AgentId, home: HubId) -> bool {
+    /// Returns why a hub with the agent's entry may not have supplied it. Crashes and absences of
+    /// members never lose an entry.
+    fn find_loss_cause(&self, agent: AgentId, home: HubId) -> Option<EntryLossCause> {
         let since = self.stored_entries.get(&(agent, home)).copied().unwrap_or(0);
-        self.list_view_hubs(home, since).flatten().any(|hub| {
-            self.hubs[&hub].invalid_index > since
-                || self.groups[&home].departure_indexes.get(&hub) > Some(&since)
-        })
+        let causes = self.list_view_hubs(home, since).flatten().filter_map(|hub| {
+            if self.hubs[&hub].invalid_index > since {
+                return Some(EntryLossCause::Restore);
+            }
+            let has_outage = self.hubs[&hub].outage_index > since
+                || self.outages.iter().any(|hubs| hubs.contains(&hub));
+            (has_outage && self.groups[&home].departure_indexes.get(&hub) > Some(&since))
+                .then_some(EntryLossCause::UnreachableFormerMember)
+        });
+        causes.min()
     }
 
     /// Whether both hubs of a view have returned to disks that may lack the agent's last report while
@@ -231,8 +253,8 @@ impl LogModel {
         self.report_indexes.get(&agent).copied().unwrap_or(0)
     }
 
-    pub fn is_lost_entry_explained(&self, agent: AgentId) -> bool {
-        self.explained_losses.get(&agent) == Some(&true)
+    pub fn get_loss_cause(&self, agent: AgentId) -> Option<EntryLossCause> {
+        *self.explained_losses.get(&agent)?
     }
 
     pub fn was_claim_reported(&self, digest: [u8; 16]) -> bool {

@@ -24,6 +24,8 @@ pub(super) struct MessageCheck {
     last_handled: BTreeMap<(AgentCopy, AgentCopy, usize), Option<MessageIndex>>,
     /// At these nodes, a task's update can overtake messages that its owner cannot take.
     nodes_with_pools: BTreeSet<usize>,
+    /// As `last_handled`, for those updates.
+    last_pooled_updates: BTreeMap<(AgentCopy, AgentCopy, usize), Option<MessageIndex>>,
 }
 
 impl<'a> Check<'a> for MessageCheck {
@@ -105,9 +107,15 @@ impl MessageCheck {
             "{index:?} was processed after {last:?}"
         );
         let is_update = matches!(message.request, MessageRequest::UpdateTask(..));
-        if !(is_update && self.nodes_with_pools.contains(&node)) {
-            *last = Some(index).max(*last);
-        }
+        let last_update =
+            self.last_pooled_updates.entry((sender_copy, recipient_copy, consumer)).or_default();
+        model.apply_exemption(
+            Exemption::OrderInPool,
+            (*last..*last_update).contains(&Some(index)) && !is_redelivery,
+        );
+        let last =
+            if is_update && self.nodes_with_pools.contains(&node) { last_update } else { last };
+        *last = Some(index).max(*last);
         Ok(())
     }
 

@@ -174,6 +174,7 @@ impl<'a> Model<'a> {
                 (host.long_downtime_end, host.downtime_confirmed_at) = (Some(time), None);
             }
         }
+        self.apply_outage(observation, index);
         match *observation {
             Observation::Stopped { host, .. } | Observation::Paused { host } => {
                 self.hosts.entry(host).or_default().stopped_at = time
@@ -458,6 +459,12 @@ impl<'a> Model<'a> {
             .is_some_and(|agent| agent.has_shared_secret || agent.may_have_lost_key_event)
     }
 
+    /// As [`Self::may_be_forked`], for a check that fails otherwise.
+    pub(super) fn explain_fork(&self, agent: AgentId) -> bool {
+        self.agents.get(&agent).is_some_and(|agent| agent.has_shared_secret)
+            || self.apply_exemption(Exemption::ForkAfterLostKeyEvent, self.may_be_forked(agent))
+    }
+
     pub fn has_incomplete_import(&self, agent: AgentId) -> bool {
         self.log.has_incomplete_import_since(agent, 0)
     }
@@ -543,6 +550,18 @@ impl<'a> Model<'a> {
     /// Whether the agent had rotated before a restore that may have gone unnoticed.
     pub fn may_have_lost_key_event(&self, agent: AgentId) -> bool {
         self.agents.get(&agent).is_some_and(|agent| agent.may_have_lost_key_event)
+    }
+
+    fn apply_outage(&mut self, observation: &Observation, index: usize) {
+        let (hubs, is_active) = match *observation {
+            Observation::Stopped { host: Host::Hub(hub), .. }
+            | Observation::Paused { host: Host::Hub(hub) } => ([hub; 2], true),
+            Observation::Started { host: Host::Hub(hub) }
+            | Observation::Resumed { host: Host::Hub(hub) } => ([hub; 2], false),
+            Observation::PathChanged { hubs, is_faulty } if hubs[0] != hubs[1] => (hubs, is_faulty),
+            _ => return,
+        };
+        self.log.apply_outage(hubs.map(|hub| self.get_hub_id(hub)), is_active, index);
     }
 
     fn mark_unprotected_agents(&mut self) {

@@ -333,6 +333,10 @@ impl Network {
         }
     }
 
+    pub fn list_faulty_paths(&self) -> impl Iterator<Item = (Host, Host)> {
+        self.blocked_paths.iter().chain(self.path_faults.keys()).copied()
+    }
+
     pub fn unblock_all_paths(&mut self, now: Instant) {
         self.blocked_paths.clear();
         self.path_faults.clear();

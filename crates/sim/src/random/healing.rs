@@ -145,6 +145,7 @@ impl Driver {
             let is_stored = reports.contains(&true);
             // A restore of the node may have erased the only copy of the other branch.
             if !is_stored && !self.has_notice_for(agent, fork.sequence_number()) {
+                self.count_exemption(Exemption::UnwitnessedFork);
                 self.forget_agent(agent);
                 continue;
             }
@@ -157,7 +158,9 @@ impl Driver {
                             AnswerStatus::Duplicitous(_)
                         )
                     }));
-            if must_submit && !reports.is_empty() {
+            if must_submit && reports.is_empty() {
+                self.count_exemption(Exemption::UnreportedFork);
+            } else if must_submit {
                 self.count_exemption(Exemption::EvidenceLostByAllHolders);
             }
             for hub in members.into_iter().filter(|_| must_submit) {
@@ -274,6 +277,7 @@ impl Driver {
                     agents.iter().any(|agent| new_fences.get(&agent.id) != fences.get(&agent.id))
                         || self.has_late_mail_fence(&agents, start_index);
                 if has_late_recovery && remaining_count > 1 {
+                    self.count_exemption(Exemption::RecoveryAfterHealing);
                     must_repeat = true;
                 } else if agents
                     .iter()

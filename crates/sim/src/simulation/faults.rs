@@ -152,11 +152,13 @@ impl Simulation {
     /// after 20 s.
     pub fn set_path_blocked(&mut self, sender: Host, receiver: Host, is_blocked: bool) {
         self.world.network.set_blocked(sender, receiver, is_blocked, self.world.now);
+        self.record_path_change(sender, receiver);
     }
 
     /// Breaks or repairs only the direct path from `sender` to `receiver`.
     pub fn set_path_fault(&mut self, sender: Host, receiver: Host, fault: Option<PathFault>) {
         self.world.network.set_path_fault((sender, receiver), fault, self.world.now);
+        self.record_path_change(sender, receiver);
     }
 
     /// Lists the open links that `host` has dialed to `hub`, each as its transit hub or `None`.
@@ -180,7 +182,9 @@ impl Simulation {
     }
 
     pub fn heal_partitions(&mut self) {
+        let paths = Vec::from_iter(self.world.network.list_faulty_paths());
         self.world.network.unblock_all_paths(self.world.now);
+        paths.into_iter().for_each(|(sender, receiver)| self.record_path_change(sender, receiver));
     }
 
     /// Closes the links between two hosts, and loses the frames in transit.
@@ -192,11 +196,22 @@ impl Simulation {
     /// Closes only the ends at `host`. `peer` still receives what is in transit to it.
     pub fn reset_links(&mut self, host: Host, peer: Host) {
         self.world.network.reset_links(host, peer, self.world.now);
+        self.record_path_change(host, peer);
     }
 
     /// Delays the frames in transit from `sender` to `receiver`, and those behind them on their links.
     pub fn delay_frames(&mut self, sender: Host, receiver: Host, delay: Duration) {
         self.world.network.delay_packets(sender, receiver, delay);
+        self.record_path_change(sender, receiver);
+    }
+
+    fn record_path_change(&mut self, sender: Host, receiver: Host) {
+        if let (Host::Hub(first), Host::Hub(second)) = (sender, receiver) {
+            let is_faulty =
+                self.world.network.list_faulty_paths().any(|path| path == (sender, receiver));
+            self.world
+                .record_observation(Observation::PathChanged { hubs: [first, second], is_faulty });
+        }
     }
 
     /// Limits each link from `sender` to `receiver`, in that direction. 0 removes the limit.

@@ -259,3 +259,60 @@ fn delayed_retry_of_a_recovered_sender_is_delivered() {
         "bug 19.2: a retry without a first call fails"
     );
 }
+
+#[test]
+fn checker_excuses_sender_restored_only_for_an_untransmitted_message_after_a_crash() {
+    use zoweave_sim::Observation;
+
+    let (mut simulation, alice, _, _) = start_with_untransmitted_message();
+    let carol = simulation.create_agent(1, "carol");
+    let message = simulation.send_message(&alice, &carol, "");
+    simulation.run_for(SETTLE_TIME);
+    let canceled = call_send(&mut simulation, &alice, SendRequest::new(carol.address, "")).unwrap();
+    let backup = simulation.take_backup(ALICE_NODE);
+    overflow_session_log(&mut simulation, ALICE_NODE);
+    simulation.submit_command(0, OutboxCommand::Cancel(canceled.key()));
+    simulation.run_for(Duration::from_millis(200));
+    simulation.restore_host(ALICE_NODE, &backup);
+    simulation.clear_frame_filter();
+    assert_failed(&mut simulation, message, FailureReason::SenderRestored, true);
+
+    let id = simulation.get_message_id(message);
+    for (stop_kind, is_retry, transmitting_node, expected) in [
+        (StopKind::Kill, false, 1, true),
+        (StopKind::Graceful, false, 1, false),
+        (StopKind::Kill, true, 1, false),
+        (StopKind::Kill, false, 0, false),
+    ] {
+        // Without the restore and its alerts, only the exemption explains the failure.
+        let mut records = simulation.history().records().to_vec();
+        records.retain(|record| !matches!(record.observation, Observation::Alert { .. }));
+        for record in &mut records {
+            match &mut record.observation {
+                Observation::Stopped { kind, .. } => *kind = stop_kind,
+                Observation::MessageCreated { request, .. } => {
+                    let MessageRequest::Send(request) = &mut **request else { unreachable!() };
+                    request.retry = is_retry;
+                }
+                observation @ Observation::Restored { .. } => {
+                    *observation = Observation::MessageTransmitted {
+                        node: transmitting_node,
+                        sender: alice.id,
+                        id,
+                    }
+                }
+                _ => {}
+            }
+        }
+        let result = zoweave_sim::checker::check_history(
+            &records,
+            simulation.federation(),
+            simulation.settings(),
+        );
+        assert_eq!(
+            result.is_ok(),
+            expected,
+            "{stop_kind:?}, {is_retry}, {transmitting_node}: {result:?}"
+        );
+    }
+}
