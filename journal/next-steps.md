@@ -7,8 +7,7 @@
 The README's [known issues](../README.md#known-issues) rank them, and each [bug's file](bugs/README.md) says what a fix needs, or why none exists.
 The tests of [2.12](bugs/2.12-fast-clock-runs-twice.md) and those in `test_upgraded_secrets.py` need builds of earlier releases, and CI skips them.
 
-Two fixes were withdrawn, and are in the history only: `15d92a09` for [7.13](bugs/7.13-unoffered-claims-fail.md), and `72717209` for
-[13.9](bugs/13.9-rotation-discards-receipts.md).
+One fix was withdrawn, and is in the history only: `15d92a09` for [7.13](bugs/7.13-unoffered-claims-fail.md).
 
 ## Failing seeds
 
@@ -33,7 +32,7 @@ An independent model compared the checkers with the open bugs. These exemptions 
 
 | Checker | Counted | Not counted |
 |---|---|---|
-| Simulator | All facts of clones, health alerts, and late or repeated `restored` alerts, among others | Pools, the resubmission of unreported forks, and about ten conditions in `causes.rs`, `alerts.rs` and `messages.rs` |
+| Simulator | All facts of clones, health alerts, and late or repeated `restored` alerts, among others | [Three conditions](simulator-exemptions.md) on old tips and restored voters |
 | Lab | Clones, corruption, lost hosts and killed consumers excuse failures for the rest of a run. | About ten conditions |
 | Audit | | Six conditions |
 
@@ -62,7 +61,7 @@ Independent models read these in the code, or saw them once. None has a test.
 | Relay | Permanently refused mail may block a hub's removal. One unverifiable sender's full queue may block others. A withdrawal was lost when the recipient's hub stopped and the recipient returned through the backup. |
 | Federation | `remove-hub` names the wrong hub to start while a hub without nodes is down. A move during a failover got 503 with an empty reason. Rate-limited requests for versions may be repeated only on a new link. |
 | Clients | Rust text that escapes to over 33 MiB; over 50 late MCP replies. `GET /tasks/{id}` may have the flaw of 26.3. A restarted connector takes a repeated `messageId` for a new task. |
-| Checks | The simulator excuses a lost entry whenever a hub of the view has left the group, even a running one. The audit does not check that an awaited session log is the backup's, and never runs `agent recover --lost-rotations`. `PossiblyLostCancellation` also excuses transmitted messages, retries and graceful restarts. The test of 21.10 does not complete a call after the node's return. Simulations with the real store are not deterministic. |
+| Checks | The audit does not check that an awaited session log is the backup's, and never runs `agent recover --lost-rotations`. The test of 21.10 does not complete a call after the node's return. Simulations with the real store are not deterministic. |
 
 ## Other misses
 

@@ -41,6 +41,9 @@ in how many seeds each did. Narrowing them failed none of seeds 0 to 1,999.
 | A lost entry after any hub of the view left the group | That hub must also have been stopped or paused, or had a faulty path to another hub, since the view's proposal. | `EntryAtUnreachableFormerMember` |
 | Lost claims and `unconfirmed` alerts of a cloned agent; a fork after a lost rotation; a peer that the history lacks | Unchanged | `ClonedAgent`, `ForkAfterLostKeyEvent`, `UnidentifiedPeer` |
 
+The last three rows came later, and failed none of those seeds or of the first 420 of the scenarios. `PossiblyLostCancellation` applied in 7,
+`EarlierIncompleteEntry` in 3, and the other new variants in none.
+
 ## New checks and workloads
 
 No task may change over 2 s after its deadline, and none may be open beyond it at a run's end.
