@@ -3,8 +3,6 @@
 import shutil
 import time
 
-import pytest
-
 from harness.checks import assert_promise
 from test_revoked_access import list_invitations, start_pair
 
