@@ -32,3 +32,5 @@ One row in a new table.
 ## Remaining
 
 `restore` accepts another hub's snapshot without `backup.json` if 0.1 or 0.2 wrote it.
+
+There was no time to attempt a fix of this case.

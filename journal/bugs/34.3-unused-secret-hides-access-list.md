@@ -1,6 +1,6 @@
 # 34.3 A `--replace-secret` that reaches no node makes a recovery lose the blocks
 
-State: open
+State: partly fixed
 
 ## Found by
 
@@ -19,14 +19,19 @@ list supplies only revoked tokens.
 
 ## Fix
 
-None was attempted. `derive_keys` could treat the previous secret as replaced until the store has its `RevokedSecret` entry. The
-command could also contact the node first.
+The command contacts the node before it changes the file.
+
+Reading the previous secret's list until a `RevokedSecret` entry appears was rejected. Release 0.2 wrote no such entry, so a rebuilt
+node would apply the rules of a thief with the replaced secret.
 
 ## Tests
 
-Expected to fail: `test_block_survives_a_replacement_that_reached_no_node` in `tests/regressions/test_runbook_faults.py`.
+`test_block_survives_a_replacement_that_reached_no_node` in `tests/regressions/test_runbook_faults.py`.
+
+## Cost
+
+One more call.
 
 ## Remaining
 
-After a `--replace-secret --secret-file` that reached no node, a node that is emptied or restored and then recovered with that
-file can lack its blocks.
+If the node refuses a `--replace-secret --secret-file`, or stops between the command's two calls, a node that is emptied or restored and then recovered with that file can lack its blocks.

@@ -25,7 +25,7 @@ from test_upgraded_secrets import select_release, upgrade_processes
 
 
 @pytest.mark.parametrize("is_emptied", [True, False])
-@pytest.mark.parametrize("has_failed_command", [False, mark_known_bug("34.3", True)])
+@pytest.mark.parametrize("has_failed_command", [False, True])
 def test_block_survives_a_replacement_that_reached_no_node(cluster, has_failed_command, is_emptied):
     node, peer, alice, bob = start_pair(cluster)
     remove_secret(cluster, node)

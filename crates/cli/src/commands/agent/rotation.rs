@@ -89,6 +89,8 @@ impl RotateArguments {
         );
         let mut signer = self.signing.load_signer(client.clone())?;
         if let (true, Some(file)) = (replace_secret, &mut signer.secret_file) {
+            // An unused secret at the end of the file would lead a restored node to an empty access list.
+            client.get_status().await?;
             file.add_secret()?;
         }
         let rotate = async |client: &Client, names: &[Name]| {
