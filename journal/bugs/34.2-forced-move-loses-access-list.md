@@ -1,6 +1,6 @@
 # 34.2 A restored node's move from a removed hub lifts blocks and revives tokens
 
-State: open
+State: partly fixed
 
 ## Found by
 
@@ -19,13 +19,17 @@ list. The node asks the former cosigners for its key logs, but not for its list.
 
 ## Fix
 
-None was attempted. A restored node could await the list from a majority of the group that `Cosigners::load_group` returns.
+A restored node reads its list from the last cosigners of each removed hub for which it has an invitation. Its named tokens wait, and
+it stores no rule, until each of them has answered or failed. It awaits no majority, since that may never return.
 
 ## Tests
 
-Expected to fail: `test_forced_move_of_a_restored_node_retains_its_access_list` in `tests/regressions/test_hub_removal.py`.
+`test_forced_move_of_a_restored_node_retains_its_access_list` in `tests/regressions/test_hub_removal.py`.
+
+## Cost
+
+A silent former cosigner delays a restored node's named tokens by 10 s.
 
 ## Remaining
 
-A restored directory whose hub was removed loses its later blocks and token revocations if it moves to a group that shares no hub
-with the former one.
+Such a node still loses its later blocks and token revocations if it reaches none of the former cosigners that have them, or if it was rolled back in place.

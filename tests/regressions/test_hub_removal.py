@@ -79,7 +79,7 @@ def test_hub_that_is_added_again_signs_no_revoked_key(cluster, new_hub_count):
     assert_promise(not tip or tip["sequence_number"] > 0, f"a notice names the revoked tip={tip}")
 
 
-@pytest.mark.parametrize("is_removed", [False, mark_known_bug("34.2", True)])
+@pytest.mark.parametrize("is_removed", [False, True])
 def test_forced_move_of_a_restored_node_retains_its_access_list(cluster, is_removed):
     hubs = cluster.start_hubs(14)
     groups = {hub: {hub, *cluster.list_cosigners(hub)} for hub in hubs}

@@ -8,6 +8,7 @@ use std::time::Duration;
 use zoweave_protocol::wire::EarlyFrame;
 use zoweave_protocol::wire::access::{AccessCursor, AccessFrame};
 use zoweave_protocol::{Digest, HubId, Instant};
+use zoweave_runtime::federation::find_last_group;
 use zoweave_runtime::{LinkId, Timers};
 
 use crate::identity::Identity;
@@ -22,6 +23,10 @@ pub(super) struct ForeignLists {
     readers: BTreeMap<HubId, ListReader>,
     /// The timeout of a reader's link, or else the time of its next dial.
     timers: Timers<HubId>,
+    /// The remaining cosigners of the removed hubs for which the node has an invitation.
+    former_cosigners: Vec<HubId>,
+    /// The federation's version from which `former_cosigners` derives.
+    federation_version: Option<u32>,
 }
 
 #[derive(Default)]
@@ -34,7 +39,34 @@ struct ListReader {
 
 impl ForeignLists {
     pub fn add_group(&mut self, context: &Context, home: HubId) {
-        for member in list_members(context, home) {
+        self.add_readers(context, list_members(context, home));
+    }
+
+    /// After a forced move, only a removed hub's cosigners have the list. Returns whether there are any.
+    pub fn add_former_cosigners(&mut self, context: &Context, identity: &Identity) -> bool {
+        let (federation, version) = (&context.federation, context.federation.version());
+        if self.federation_version.replace(version) != Some(version) {
+            let hubs = identity.keys.secrets.invitations().iter().map(|invitation| invitation.hub);
+            self.former_cosigners = hubs
+                .filter(|&hub| federation.get_group(hub).is_none())
+                .filter_map(|hub| find_last_group(&context.io.store, hub))
+                .flat_map(|group| Vec::from_iter(group.members()))
+                .filter(|&member| federation.get_hub(member).is_some())
+                .collect();
+            self.add_readers(context, self.former_cosigners.clone().into_iter());
+        }
+        !self.former_cosigners.is_empty()
+    }
+
+    /// Returns a former cosigner that has neither returned its list nor failed.
+    pub fn find_awaited_cosigner(&self) -> Option<HubId> {
+        self.former_cosigners.iter().copied().find(|hub| {
+            self.readers.get(hub).is_some_and(|reader| !reader.is_finished && !reader.has_failed)
+        })
+    }
+
+    fn add_readers(&mut self, context: &Context, members: impl Iterator<Item = HubId>) {
+        for member in members {
             self.readers.entry(member).or_insert_with(|| {
                 self.timers.set(member, context.io.now.monotonic);
                 ListReader::default()

@@ -553,7 +553,10 @@ impl AccessReplication {
                 self.phase = Phase::AwaitingForeignGroup;
             }
         }
-        let is_needed = !hubs.is_empty() && is_restored(&context.io.store);
+        let has_foreign_hubs = !hubs.is_empty();
+        let is_needed = self.key.is_some()
+            && is_restored(&context.io.store)
+            && (self.foreign_lists.add_former_cosigners(context, identity) || has_foreign_hubs);
         let Some(key) = self.key.as_ref().filter(|_| is_needed) else {
             context.access_rules.awaited_hub = None;
             return self.foreign_lists.cancel_reads(context);
@@ -562,7 +565,8 @@ impl AccessReplication {
         hubs.iter().for_each(|&hub| self.foreign_lists.add_group(context, hub));
         self.foreign_lists.flush(context, key.derive_list_id());
         context.access_rules.awaited_hub = (hubs.iter().copied().filter(lacks_invitation))
-            .find(|&hub| !self.foreign_lists.has_read_group(context, identity, hub));
+            .find(|&hub| !self.foreign_lists.has_read_group(context, identity, hub))
+            .or_else(|| self.foreign_lists.find_awaited_cosigner());
     }
 
     fn read_groups(&mut self, context: &mut Context, links: &Links) {
@@ -655,6 +659,7 @@ impl AccessReplication {
             self.checked_agent_count += unchecked.take_while(is_checked).count();
             if self.checked_agent_count == identity.keys.iter().len()
                 && has_foreign_lists
+                && self.foreign_lists.find_awaited_cosigner().is_none()
                 // A node without a key has read no list.
                 && self.group_reads.is_complete()
                 && !self.has_pending_keys
