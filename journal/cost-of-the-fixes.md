@@ -3,7 +3,7 @@
 The fixes between `79adbac` (release 0.2) and `5c075a84` raise the hubs' CPU time per message by 55 to 101%, and the nodes' by 23 to 25%.
 **The longest wait in a hub's outage missed the required 2 s in one run of three**, with 3.3 s, while the host was short of CPU.
 **Unaffected traffic in that scenario misses its p99 of 100 ms in every run.**
-The fixes stay, and nothing was optimized. Commits after `5c075a84` were not measured. The earlier measurements at `630ba1a` follow those at `5c075a84`.
+The fixes stay, and nothing was optimized. Commits after `d19ebc0c` were not measured. The earlier measurements at `630ba1a` follow those at `5c075a84`.
 
 ## Method
 
@@ -52,6 +52,26 @@ That may explain its latencies. It was not repeated, and the medians include it.
 
 Hubs and nodes use 6.0 of the 8 cores, against 4.4. For every figure of both scenarios, the ranges at `5c075a84` and `630ba1a` overlap,
 so three runs do not separate the cost of the later fixes from noise.
+
+## `hub-restore` and `cloned-identity` at `d19ebc0c`
+
+Each ran alone. All twelve runs passed. The virtual CPUs waited at most 1.6 s per run for the host's.
+
+| Scenario | Figure | `79adbac` | `d19ebc0c` | Ratio |
+|---|---|---|---|---|
+| `hub-restore` | `recovery_ms.p99` | 98.7, 279, 118 | 1,160, 1,470, 1,360 | 12 |
+| | `notice_recovery_ms.max` | 634, 895, 745 | 1,530, 1,630, 1,520 | 2.1 |
+| | Unaffected traffic, `latency_ms.p50` | 9.64, 12.4, 11.0 | 207, 329, 209 | 19 |
+| | Its `latency_ms.p99` | 105, 222, 185 | 742, 913, 611 | 4.0 |
+| | CPU seconds of all hubs | 202, 215, 212 | 260, 253, 266 | 1.23 |
+| | CPU seconds of all nodes | 261, 281, 275 | 290, 316, 297 | 1.08 |
+| | Peak memory of all hubs, GB | 1.47, 1.48, 1.45 | 1.45, 1.44, 1.43 | 0.98 |
+| `cloned-identity` | `outcome_unknown` among 6,212 of `hot-spot` | 0, 1, 4 | 11, 17, 8 | 11 |
+| | `mailbox_recovery_ms.max` | 2,270, 2,690, 2,510 | 2,820, 2,870, 2,960 | 1.14 |
+| | Unaffected traffic, `latency_ms.p50` | 7.88, 10.8, 8.77 | 79.2, 136, 117 | 13 |
+| | Its `latency_ms.p99` | 225, 179, 323 | 375, 445, 391 | 1.7 |
+| | CPU seconds of all hubs | 103, 127, 113 | 194, 189, 189 | 1.67 |
+| | CPU seconds of all nodes | 138, 169, 149 | 167, 179, 175 | 1.17 |
 
 ## `two-hubs` at `630ba1a`
 

@@ -52,7 +52,7 @@ Independent models read these in the code, or saw them once. None has a test.
 | Area | Lead |
 |---|---|
 | Keys | A restart drops a pending routine rotation, move or retirement. A forced move by a copy that cannot reach the primary is protected only by a delay of 2 s. An old key's login at a hub that was removed and added again is untested. |
-| Groups | The fix of 15.3 lets five hubs miss a rotation that only cosigners store ([4.6](bugs/4.6-old-federation-file.md)). After `PrepareMove`, broadcast shares may be charged to a placeholder invitation. A restored backup, a restarted primary and a crashed node together lose the entry. |
+| Groups | After `PrepareMove`, broadcast shares may be charged to a placeholder invitation. A restored backup, a restarted primary and a crashed node together lose the entry. |
 | Access | `restore --empty` forgets former access keys. On a full disk, `token --create` left a file that broke `--list`. An agent that is regained late, after a restart, still displaces a new alias (18.2). |
 | Access lists | A hub drops a read for a member that its federation version lacks, and the node does not ask again on that link. New cosigners get a list only at the node's next link. A refused `--replace-secret` may return the node to a revoked list. |
 | Upgrades | A token that 0.1 revoked returns with an older directory. Restoring a backup of 0.1 at the upgrade fails all waiting mail. |
