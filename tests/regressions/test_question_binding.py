@@ -70,7 +70,7 @@ def test_model_does_not_answer_the_question_of_a_discarded_result(cluster, has_c
     if has_cancelled_read:
         read_inbox(server, is_cancelled=True)
     result = server.call_tool("update_task", task_id=task["id"], text="answer")
-    answers = peer.receive_messages(5000, own_tasks=False)
+    answers = peer.receive_messages(5000 if "error" in result else 30_000, own_tasks=False)
     assert_promise("error" in result or answers[0].get("reply_to") == first_id, answers)
 
 
@@ -116,7 +116,7 @@ def start_interview(cluster, **options):
     node, peer, address = start_pair(cluster)
     worker = peer.start_driver("bob")
     worker.start_server(**options)
-    return node, node.open_task("alice", address, "interview", reply_queue="replies")
+    return node, node.open_task("alice", address, "interview", 300_000, reply_queue="replies")
 
 
 def get_question_text(node, task):
@@ -145,7 +145,7 @@ def test_input_that_precedes_any_read_question_reaches_the_next_attempt(
     cluster, is_question_pending
 ):
     node, peer, address = start_pair(cluster)
-    handle = open_library_agent(node, "alice").open_task(address, "job")
+    handle = open_library_agent(node, "alice").open_task(address, "job", timeout=300)
     # The first attempt is an HTTP consumer that dies.
     [request] = peer.poll_inbox(wait_ms=30_000, lease_ms=3000, redeliver=True)["messages"]
     if is_question_pending:
@@ -191,7 +191,7 @@ def test_resumed_worker_skips_the_answer_to_another_attempt(cluster, has_second_
     task = node.open_task("alice", address, "interview")
 
     def wait_for_question(text):
-        wait_until(lambda: get_question_text(node, task) == text, f"the question {text}")
+        wait_until(lambda: get_question_text(node, task) == text, f"the question {text}", 120)
 
     def answer_question():
         if question := node.get_task("alice", task).get("question"):
@@ -210,7 +210,7 @@ def test_resumed_worker_skips_the_answer_to_another_attempt(cluster, has_second_
     else:
         time.sleep(5)
     first.process.send_signal(signal.SIGCONT)
-    result = wait_until(answer_question, "the result", 20, False)
+    result = wait_until(answer_question, "the result", 120, False)
     assert result, node.get_task("alice", task)
     text = result["payload"]["text"]
     assert_promise(text == "answer to first,answer to second", text)

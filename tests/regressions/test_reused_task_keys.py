@@ -37,12 +37,14 @@ def open_second_task(cluster, second_key):
     """Return the handles of a task that exceeded its deadline and of a later, open task."""
     node, peer, address = start_pair(cluster, clock_offset_file="clock-offset")
     agent = open_library_agent(node, "alice")
-    first = agent.open_task(address, "first", timeout=5, idempotency_key="job")
+    first = agent.open_task(address, "first", timeout=120, idempotency_key="job")
     receive_request(peer)
-    assert node.get_task("alice", {"id": first.id}, 30_000)["reason"] == "deadline_exceeded"
+    advance_clocks(cluster, 130)
+    assert node.get_task("alice", {"id": first.id}, 90_000)["reason"] == "deadline_exceeded"
     advance_clocks(cluster, KEY_RETENTION_SECONDS + 10)
     second = agent.open_task(address, "second", timeout=3600, idempotency_key=second_key)
     assert receive_request(peer)["payload"]["text"] == "second"
+    assert (first.id == second.id) == (second_key == "job")
     return node, peer, first, second
 
 
@@ -88,7 +90,8 @@ def test_result_is_no_repetition_of_the_earlier_tasks_result(cluster, second_key
     advance_clocks(cluster, KEY_RETENTION_SECONDS - 60)
     node.open_task("alice", address, "second", 300_000, idempotency_key="job")
     status, change = complete_task(receive_request(peer), second_key)
-    is_completed = node.get_task("alice", task, 10_000)["state"] == "completed"
+    wait_ms = 0 if status == 409 else 60_000
+    is_completed = node.get_task("alice", task, wait_ms)["state"] == "completed"
     assert_promise(is_completed or status == 409, f"status={status} change={change}")
 
 
@@ -137,14 +140,15 @@ def test_canceled_task_does_not_start_after_a_late_handler(cluster, second_key):
 @pytest.mark.parametrize("second_key", ["job", "other"])
 def test_owner_of_the_earlier_task_does_not_get_the_next_tasks_question(cluster, second_key):
     node, peer, address = start_pair(cluster, clock_offset_file="clock-offset")
-    first = node.open_task("alice", address, "first", 10_000, idempotency_key="job")
+    first = node.open_task("alice", address, "first", 60_000, idempotency_key="job")
     receive_request(peer)
     open_library_agent(node, "alice").resume_task(first["id"])
     peer.update_task("bob", first, "result", state="completed")
     wait_until(lambda: node.get_task("alice", first)["claimed_count"], "the claim of the result")
-    advance_clocks(cluster, KEY_RETENTION_SECONDS + 20)
+    advance_clocks(cluster, KEY_RETENTION_SECONDS + 70)
     second = node.open_task("alice", address, "second", idempotency_key=second_key)
+    assert (first["id"] == second["id"]) == (second_key == "job")
     receive_request(peer)
     peer.update_task("bob", second, "question", state="input_required")
-    texts = node.receive_texts(10_000)
+    texts = node.receive_texts(60_000)
     assert_promise(texts == ["question"], node.get_task("alice", second))

@@ -29,7 +29,8 @@ def test_suspensions_fail_no_message_or_task(cluster):
         for process in group:
             process.send_signal(signal.SIGSTOP)
         time.sleep(SUSPENSION_SECONDS)
-        for process in group:
+        # The consumer resumes before its node, so no delay between the signals expires its lease.
+        for process in reversed(group):
             process.send_signal(signal.SIGCONT)
     consumer.run_command("resume")
 
