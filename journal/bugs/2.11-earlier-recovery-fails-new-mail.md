@@ -43,3 +43,12 @@ lost state, or it sent another. The libraries give every message a key, so such 
 For 7 days after its own recovery, a sender's new message with `retry` still fails as `outcome_unknown` if its recipient
 has recovered with a missing or full entry. Excluding that would take an entry in the session log for every keyed
 message, which was not attempted.
+
+A model that reviewed the documents named three more cases. No fix was tried for them.
+
+- A message without `retry` to such a recipient fails too, if its sender queued it without knowing of that recovery, and then recovers from a state in which it was untransmitted.
+  The lost state may have transmitted it before the recipient's restore or after it, and both histories leave the same disks. A fix needs the number of each first transmission in
+  the session log. `test_backup_from_before_the_first_transmission_fails_no_message` in `tests/regressions/test_documented_limits.py` is expected to fail.
+- So does a message whose sender still pins a key from before the recipient's recovery. A fix needs a current lookup before each first transmission. This is by reading, and has no test.
+- A recovered agent's new task with `retry` can fail as `restored` if its own entry was missing or full (`may_have_opened_task`). Whether the lost state opened a task with that key
+  was recorded only in the lost marker. This too is by reading, and has no expected failure.

@@ -41,3 +41,7 @@ A recovery fails a message of 0.2 as `restored` if its lifetime and all earlier 
 ## Remaining
 
 A message that 0.1 accepted under a clock days ahead has no mark, and neither has one of 0.2 whose clock was as far ahead when its store was created. It runs twice if a backup from before the lowering is restored in the week before the wrong expiry.
+
+With any release, a backup from before the lowering fails the message as `restored`, even if it still waits at its recipient. A model that reviewed the documents named this case.
+No fix was tried. It needs each lowered expiry in the session log, so that the recovered sender can repeat it; today one marker stands for all.
+`test_backup_from_before_a_clock_correction_fails_no_message` in `tests/regressions/test_documented_limits.py` is expected to fail.

@@ -51,3 +51,8 @@ contact takes over 3 s, it can also read dead letters and change keys, contacts 
 In history A, the node stops at time T, its hub dies for good, and the operator starts it to run `agent move --without-old-hub` or an emergency
 rotation. In B, the directory is copied at T, the token is reset, the copy comes back without a network, and the token's thief makes the same call. The
 disk, the token and the silence are equal. Refusing both would never end in A, where the call is the only way to reach a hub again.
+
+A whole directory's restore also undoes a block or a token's revocation for good, if no hub had received it or all that had are restored too. A model that reviewed the documents
+named this case. No process can recover the change: in history A it was never made, in B it was made and every disk that held it is restored, and all disks are equal.
+But the command reports success without a hub. No fix was tried for that. It needs hubs to confirm a write, and the command to wait or to say that no hub has the change.
+`test_confirmed_block_survives_a_restore_of_the_directory` in `tests/regressions/test_documented_limits.py` is expected to fail.

@@ -75,3 +75,5 @@ Three tests of a node's own hub now also saw the standby's watch list. `consecut
   replaces, the thief has all that the lost process had, so the node cannot tell their deliveries apart. Not attempted (`primary_with_a_stolen_decryption_key_cannot_forge_a_delivery`; the first case has no test).
 - A member that keeps sending promises stalls its group's views until it stops or is removed (`group_serves_while_a_member_keeps_requesting_promises`). Forwarded envelopes have no rate limit. False events can
   end the link of a node that uses over 10,000 pins at once just after it connects. Those two have no test.
+- The floods of the first item also keep evidence of duplicity within the agent's group. A flood can deny lookups to unauthenticated clients, who share one rate limit. A dishonest member
+  can make another store two million session log entries. A model that reviewed the documents named these three. No further fix was tried, and they have no expected failure.
