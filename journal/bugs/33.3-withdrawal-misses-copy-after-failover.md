@@ -1,6 +1,6 @@
 # 33.3 A withdrawal replaces no stored copy after a failover of the sender's hub
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -18,17 +18,15 @@ recipient's group. So the withdrawal goes to the end of the mailbox, and the mes
 
 ## Fix
 
-None was attempted. Let a newer copy from a member of the sender's group displace one with an equal header from another member.
-Alternatively, let all of a sender's messages await the `MailboxBarrier`, as task requests do.
+A new copy from a member of the sender's group exchanges positions with the first untransmitted, older copy with an equal header from
+another member (`move_before_older_copies`). The withdrawal then arrives first, and the message is a duplicate of it.
+Replacing the older copy was rejected: any one member of the sender's group could then delete an offline sender's mail.
 
 ## Tests
 
-In `tests/regressions/test_surviving_copies.py`, expected to fail: `test_withdrawal_through_an_acting_primary_replaces_the_stored_copy`.
+In `tests/regressions/test_surviving_copies.py`: `test_withdrawal_through_an_acting_primary_replaces_the_stored_copy`.
 
 ## Cost
 
-None.
-
-## Remaining
-
-A message that was canceled while it waited in a mailbox is processed if the primary of its sender's group changed before the cancellation.
+After a failover, the mailbox reads and writes each resent message's two copies once more. A hub whose disk is nearly full does not
+exchange them, so a consumer can claim the message first, as `may_have_been_processed` states.

@@ -222,6 +222,24 @@ pub(super) fn move_envelope(
     write_index_rows(store, (new_queue, position), new_summary);
 }
 
+/// Exchanges the positions of two copies in one queue, unless either is unreadable.
+pub(super) fn swap_copies(store: &mut Store, copies: [&StoredCopy; 2]) {
+    let [Ok(Some(first)), Ok(Some(second))] =
+        copies.map(|copy| read_envelope(store, copy.position))
+    else {
+        return;
+    };
+    for copy in copies {
+        delete_rows(store, copy.queue, copy.position, &copy.summary);
+    }
+    for (copy, envelope, position) in
+        [(copies[0], first, copies[1].position), (copies[1], second, copies[0].position)]
+    {
+        store.put(&ENVELOPES, &position, &envelope);
+        write_index_rows(store, (copy.queue, position), &copy.summary);
+    }
+}
+
 pub(super) fn write_index_rows(
     store: &mut Store,
     key @ (queue, position): (QueueId, Position),

@@ -301,6 +301,13 @@ impl Relay {
         }
         self.scheduler.check_queue_limit(queue)?;
         backlog::insert_envelope(context, (queue, position), &summary, envelope, copy.as_ref())?;
+        if is_untransmitted && !was_in_mailbox && !arrival.is_receipt() {
+            self.move_before_older_copies(
+                context,
+                &StoredCopy { queue, position, summary },
+                envelope,
+            );
+        }
         self.shrunk_queues.extend(copy.map(|copy| copy.queue).filter(|other| *other != queue));
         self.scheduler.add_queue(queue, Some(position), &summary);
         if !is_untransmitted {
@@ -311,6 +318,36 @@ impl Relay {
         }
         self.counters.stored_count += 1;
         Ok(())
+    }
+
+    /// `copy` may withdraw a message that another member of the sender's group has queued. It cannot
+    /// replace that hub's copy, so it takes its position in the mailbox, and both are delivered.
+    fn move_before_older_copies(
+        &self,
+        context: &mut Context,
+        copy: &StoredCopy,
+        envelope: &Envelope,
+    ) {
+        let (store, &StoredCopy { queue, position, ref summary }) = (&context.io.store, copy);
+        let Some(group) = context.federation.get_group(summary.sender_hub) else { return };
+        if !matches!(queue.destination, Destination::Mailbox(_))
+            || !group.contains(summary.source_hub)
+            || store.is_disk_nearly_full()
+        {
+            return;
+        }
+        let older_copy = (group.members().filter(|member| *member != summary.source_hub))
+            .filter_map(|member| find_equal_copy(store, summary, envelope, member))
+            .filter(|other| {
+                other.queue == queue
+                    && other.position < position
+                    && other.summary.copy_stored_at <= summary.copy_stored_at
+                    && !self.scheduler.was_transmitted(queue, other.position)
+            })
+            .min_by_key(|other| other.position);
+        if let Some(older_copy) = older_copy {
+            backlog::swap_copies(&mut context.io.store, [copy, &older_copy]);
+        }
     }
 
     fn refuse_arrival(&mut self, arrival: &Arrival, refusal: Refusal) {
