@@ -1,6 +1,6 @@
 # 33.1 A canceled, untransmitted message blocks its stream while its sender is offline
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -19,16 +19,13 @@ A successor that is sealed meanwhile names it as its predecessor. `handle_confir
 
 ## Fix
 
-None was attempted. Resend the successor whenever the sender fails a message, or transmit nothing behind an unconfirmed failure.
+`record_outcome` rewinds the stream when it finishes a message that the cursor has passed and that was never transmitted. Resending only
+the next message would not suffice, because the expiry chains of later ones can name the failed message too.
 
 ## Tests
 
-In `tests/regressions/test_failed_predecessors.py`, expected to fail: `test_canceled_untransmitted_message_blocks_no_successor`.
+In `tests/regressions/test_failed_predecessors.py`: `test_canceled_untransmitted_message_blocks_no_successor`.
 
 ## Cost
 
-None.
-
-## Remaining
-
-If a message is canceled just before its first transmission, an absent recipient gets its stream's later messages only once their sender is online too, or the canceled one has expired.
+The messages that were sealed during the confirmation are transmitted twice.

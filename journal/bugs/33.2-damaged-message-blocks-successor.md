@@ -1,6 +1,6 @@
 # 33.2 A damaged payload in an outbox blocks its stream while its sender is offline
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -18,16 +18,13 @@ It offered that message only once the sender had returned, although a damaged pa
 
 ## Fix
 
-None was attempted. Resend the successor, as for [33.1](33.1-canceled-message-blocks-successor.md).
+`fail_damaged_message` rewinds the stream. An earlier process may have transmitted an intact copy, which the resent messages could
+overtake. So it also withdraws a message that belongs to no task, as a cancellation does.
 
 ## Tests
 
-In `tests/regressions/test_failed_predecessors.py`, expected to fail: `test_damaged_outbox_payload_blocks_no_successor`.
+In `tests/regressions/test_failed_predecessors.py`: `test_damaged_outbox_payload_blocks_no_successor`.
 
 ## Cost
 
-None.
-
-## Remaining
-
-After `payload_damaged` at a sender, an absent recipient gets that stream's later messages only once the sender is online too, or the damaged one has expired.
+The later messages are transmitted twice. An intact copy that no consumer has claimed is no longer processed after its sender has reported the failure.

@@ -1,6 +1,6 @@
 # 33.5 A sender's restore delivers a message that had failed as `payload_damaged`
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -18,16 +18,13 @@ processed, out of order, and its outcome changed to `delivered`. The failure had
 
 ## Fix
 
-None was attempted. Log these failures like a cancellation.
+Both functions log the failure like a cancellation, and a recovery looks for `payload_damaged` among its imports.
+No test covers a second restore after a revoked send.
 
 ## Tests
 
-In `tests/regressions/test_surviving_copies.py`, expected to fail: `test_restore_of_the_sender_does_not_revive_its_failed_message`.
+In `tests/regressions/test_surviving_copies.py`: `test_restore_of_the_sender_does_not_revive_its_failed_message`.
 
 ## Cost
 
-None.
-
-## Remaining
-
-A message that failed as `payload_damaged` at its sender is delivered after its successors if that node is restored from a backup with the intact payload.
+One entry in the session log for each such failure. As for a cancellation with `may_have_been_processed`, the outcome does not wait for the hub's confirmation of that entry.

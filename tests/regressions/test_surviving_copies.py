@@ -3,6 +3,7 @@
 import signal
 import threading
 import time
+from itertools import combinations
 
 import pytest
 
@@ -15,16 +16,16 @@ from test_stored_payloads import PAYLOAD
 BACKLOG_COUNT = 4
 
 
-@pytest.mark.parametrize(
-    "has_failover", [False, pytest.param(True, marks=pytest.mark.known_bug("33.3"))]
-)
+@pytest.mark.parametrize("has_failover", [False, True])
 def test_withdrawal_through_an_acting_primary_replaces_the_stored_copy(cluster, has_failover):
     hubs = cluster.start_hubs(6)
-    view_hubs = cluster.get_view_hubs(hubs[0])
-    mailbox_hub = next(
-        hub for hub in hubs if hub not in view_hubs and hubs[0] not in cluster.get_view_hubs(hub)
+    # One hub can be the backup of all others, and is then in no such pair.
+    sender_hub, mailbox_hub = next(
+        (first, second)
+        for first, second in combinations(hubs, 2)
+        if second not in cluster.get_view_hubs(first) and first not in cluster.get_view_hubs(second)
     )
-    sender = cluster.start_node("sender", hubs[0])
+    sender = cluster.start_node("sender", sender_hub)
     recipient = cluster.start_node("recipient", mailbox_hub)
     sender.create_agent("alice")
     bob = recipient.create_agent("bob")
@@ -36,7 +37,7 @@ def test_withdrawal_through_an_acting_primary_replaces_the_stored_copy(cluster, 
         sender.send_message("alice", bob["address"], "x" * 1_000_000)
     wait_until(lambda: count_envelopes(mailbox_hub, bob) > BACKLOG_COUNT, "all mail is stored")
     if has_failover:
-        hubs[0].stop()
+        sender_hub.stop()
     sender.send_message("alice", "alice", "probe")
     assert sender.receive_texts(30_000) == ["probe"]
     sender.call_api(f"/v1/agents/alice/messages/{message['id']}", method="DELETE")
@@ -51,9 +52,7 @@ def test_withdrawal_through_an_acting_primary_replaces_the_stored_copy(cluster, 
     assert_promise("canceled" not in texts, texts)
 
 
-@pytest.mark.parametrize(
-    "reason", ["canceled", pytest.param("payload_damaged", marks=pytest.mark.known_bug("33.5"))]
-)
+@pytest.mark.parametrize("reason", ["canceled", "payload_damaged"])
 def test_restore_of_the_sender_does_not_revive_its_failed_message(cluster, reason):
     sender, recipient, bob = start_nodes(cluster)
     send_signals(cluster.hubs, signal.SIGSTOP)

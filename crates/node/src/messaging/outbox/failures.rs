@@ -80,19 +80,44 @@ impl Outbox {
     pub fn fail_revoked_send(&mut self, services: &mut Services, key: OutboxKey, position: u64) {
         let message = services.store().get(&PENDING, &key);
         if let Some(message) = message.filter(|message| message.position == position) {
-            self.fail_message(services, key, &message, FailureReason::Canceled);
+            self.log_and_fail_message(services, key, &message, FailureReason::Canceled);
         }
     }
 
-    /// A successor that has already left names it as its predecessor, and so is resent on request.
+    /// Resends the later messages, whose copies name this one. The withdrawal keeps an earlier copy
+    /// of it from being processed after them.
     pub fn fail_damaged_message(&mut self, services: &mut Services, key: OutboxKey) {
         if let Some(message) = services.store().get(&PENDING, &key) {
-            self.fail_message(services, key, &message, FailureReason::PayloadDamaged);
+            let stream_key = message.build_stream_key(key.0);
+            if let Some(stream) = self.streams.get_mut(&stream_key) {
+                stream.rewind_to(key.1, &message);
+            }
+            // The peer would count a task's withdrawn message as expired.
+            if message.task.is_none() {
+                self.withdraw_copies(services, key, &message);
+            }
+            self.log_and_fail_message(services, key, &message, FailureReason::PayloadDamaged);
+            self.streams.schedule(&stream_key);
             // Unlike an update that is damaged in the requester's inbox, this one has had no effect.
             if let Some(task) = message.find_current_task(services.store(), key) {
                 services.tasks.fail_task(services.context, task, FailureReason::PayloadDamaged);
             }
         }
+    }
+
+    /// As [`Self::fail_message`], for a `reason` that a restored state would not find again.
+    fn log_and_fail_message(
+        &mut self,
+        services: &mut Services,
+        key: OutboxKey,
+        message: &PendingMessage,
+        reason: FailureReason,
+    ) {
+        let failure = Failure { reason, may_have_been_processed: true };
+        if services.identity.get_agent(key.0).is_some() {
+            self.fact_reports.log_failure(services, key, message, failure);
+        }
+        self.finish_message(services, key, message, Err(failure));
     }
 
     /// Fails a message at once, with `may_have_been_processed`.

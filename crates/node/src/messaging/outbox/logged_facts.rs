@@ -37,11 +37,12 @@ const CHANGED_EXPIRIES: Table<AgentId, Timestamp> = Table::new(table_ids::OUTBOX
 const MAX_REPEATED_FACT_COUNT: usize = 1024;
 
 /// The reasons for which an attached agent fails a message that belongs to no task.
-const LOGGED_REASONS: [FailureReason; 4] = [
+const LOGGED_REASONS: [FailureReason; 5] = [
     FailureReason::Canceled,
     FailureReason::UnknownRecipient,
     FailureReason::Retired,
     FailureReason::Duplicitous,
+    FailureReason::PayloadDamaged,
 ];
 
 #[derive(Serialize)]

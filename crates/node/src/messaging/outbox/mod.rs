@@ -243,10 +243,20 @@ impl Outbox {
         let (agent, id) = key;
         let stream_key = message.build_stream_key(agent);
         let stream = self.streams.get_mut(&stream_key)?;
+        // Later copies name a message of which the recipient gets no copy. A successor whose own
+        // failure is unconfirmed causes this rewind later.
+        let must_rewind = message.recipient_sequence_number.is_none()
+            && stream.has_passed(message)
+            && message.next.is_some_and(|next| !self.canceled_messages.contains(&(agent, next)));
+        if must_rewind {
+            stream.rewind_to(id, message);
+        }
         stream.remove(services.store_mut(), key, message);
         if stream.head.is_none() {
             self.streams.remove(&stream_key);
             self.stream_timers.cancel(&stream_key);
+        } else if must_rewind {
+            self.streams.schedule(&stream_key);
         }
         self.canceled_messages.swap_remove(&key);
         self.accounts.remove_message(message.recipient, message.size_bytes);
