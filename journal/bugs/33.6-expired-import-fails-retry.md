@@ -1,6 +1,6 @@
 # 33.6 An expired imported claim fails a new message with `retry`
 
-State: open
+State: partly fixed
 
 ## Found by
 
@@ -18,11 +18,13 @@ The call had `retry`, because its first attempt met a stopped node. No restore f
 
 ## Fix
 
-None was attempted. Ignore an imported claim that expires no later than a record which this send replaces.
+A send that replaces the record of a delivered, expired message with another digest also deletes the imported claim with that record's
+expiry (`delete_superseded_import`). The node then knows as much as one that was never restored. Ignoring every import up to the record's
+expiry would be wrong: a backup can fail a message as expired and unprocessed that a lost state has processed, and its retry would run twice.
 
 ## Tests
 
-In `tests/regressions/test_expired_imports.py`, expected to fail with `retry`: `test_expired_imported_claim_fails_no_message_with_other_content`.
+In `tests/regressions/test_expired_imports.py`: `test_expired_imported_claim_fails_no_message_with_other_content`.
 
 ## Cost
 
@@ -30,4 +32,7 @@ None.
 
 ## Remaining
 
-For 7 days after a sender's recovery, its `retry` with an expired idempotency key and new content fails as `outcome_unknown` while a recovered recipient keeps that key's imported claim.
+For 7 days after a sender's recovery, its `retry` with an expired idempotency key and new content fails as `outcome_unknown` if a recovered recipient has that key's imported claim and no record of its delivery.
+
+The restore may have erased that record, or it may have been pruned. A logged claim has no content digest, so the recipient's state is
+then the same whether the first message had this content or another. Processing the send would run a late retry twice.

@@ -1,6 +1,6 @@
 # 35.9 After a restore, a rejected message blocks its offline sender's next one
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -18,17 +18,14 @@ order. The fix of 10.5 therefore does not count it as finished.
 
 ## Fix
 
-There was no time to attempt one. Give the failure of a message that was claimed in order a marker of its own.
+A record states whether a consumer held its message at the outcome, and whether that could have overtaken an earlier one. The failure of
+such a claim gets the marker `FailedInOrder` instead. `is_still_released` counts it as a failure, and `was_claimed_in_order` ignores it.
 
 ## Tests
 
-In `tests/regressions/test_task_identity.py`, expected to fail:
+In `tests/regressions/test_task_identity.py`:
 `test_rejected_message_blocks_no_later_one_after_a_restore`.
 
 ## Cost
 
-None.
-
-## Remaining
-
-If a restore erases a message that its recipient had rejected, mail that was sent before that outcome arrived waits while its sender is offline.
+One byte for each record. A task's update, and a message that failed unclaimed, still get `OutOfOrder`, since earlier messages may be unclaimed.

@@ -9,9 +9,7 @@ from harness.checks import assert_promise
 TTL_MS = 10_000
 
 
-@pytest.mark.parametrize(
-    "is_retry", [False, pytest.param(True, marks=pytest.mark.known_bug("33.6"))]
-)
+@pytest.mark.parametrize("is_retry", [False, True])
 def test_expired_imported_claim_fails_no_message_with_other_content(cluster, is_retry):
     hub = cluster.start_hubs(3)[0]
     sender, recipient = (cluster.start_node(name, hub) for name in ("sender", "recipient"))

@@ -58,9 +58,7 @@ def check_offer_without_sender(sender, recipient, bob):
     assert_promise("successor" in texts, queues)
 
 
-@pytest.mark.parametrize(
-    "is_canceled", [False, pytest.param(True, marks=pytest.mark.known_bug("33.1"))]
-)
+@pytest.mark.parametrize("is_canceled", [False, True])
 def test_canceled_untransmitted_message_blocks_no_successor(cluster, is_canceled):
     sender, recipient, bob = start_nodes(cluster)
     # The first lookup of bob lasts until the hubs resume.
@@ -79,9 +77,7 @@ def test_canceled_untransmitted_message_blocks_no_successor(cluster, is_canceled
     check_offer_without_sender(sender, recipient, bob)
 
 
-@pytest.mark.parametrize(
-    "is_damaged", [False, pytest.param(True, marks=pytest.mark.known_bug("33.2"))]
-)
+@pytest.mark.parametrize("is_damaged", [False, True])
 def test_damaged_outbox_payload_blocks_no_successor(cluster, is_damaged):
     sender, recipient, bob = start_nodes(cluster)
     send_signals(cluster.hubs, signal.SIGSTOP)
@@ -96,10 +92,8 @@ def test_damaged_outbox_payload_blocks_no_successor(cluster, is_damaged):
     check_offer_without_sender(sender, recipient, bob)
 
 
-@pytest.mark.parametrize(
-    "text", ["first", pytest.param("changed", marks=pytest.mark.known_bug("33.4"))]
-)
-def test_conflicting_send_of_a_restored_sender_blocks_no_successor(cluster, text):
+def send_after_restore(cluster, text, **options):
+    """A restored sender uses the key of a delivered message for text, and sends a successor."""
     sender, recipient, bob = start_nodes(cluster)
     backup = sender.create_backup()
     message = sender.send_message("alice", bob["address"], "first", idempotency_key="order-1")
@@ -108,7 +102,16 @@ def test_conflicting_send_of_a_restored_sender_blocks_no_successor(cluster, text
     recipient.stop()
     sender.restore_backup(backup)
     sender.start().wait_until_ready()
-    sender.send_message("alice", bob["address"], text, idempotency_key="order-1")
+    sender.send_message("alice", bob["address"], text, idempotency_key="order-1", **options)
     sender.send_message("alice", bob["address"], "successor", idempotency_key="order-2")
+    return sender, recipient, bob
 
-    check_offer_without_sender(sender, recipient, bob)
+
+@pytest.mark.parametrize("text", ["first", "changed"])
+def test_conflicting_send_of_a_restored_sender_blocks_no_successor(cluster, text):
+    check_offer_without_sender(*send_after_restore(cluster, text))
+
+
+@pytest.mark.known_bug("33.4")
+def test_conflicting_send_with_an_earlier_expiry_blocks_no_successor(cluster):
+    check_offer_without_sender(*send_after_restore(cluster, "changed", ttl_ms=3_600_000))

@@ -225,7 +225,7 @@ def test_iteration_of_a_completed_task_ends_after_its_workers_restore(cluster, i
     assert_promise("result" in payloads, node.get_task("alice", task))
 
 
-@pytest.mark.parametrize("settlement", [expect_bug("35.9", "reject"), "acknowledge"])
+@pytest.mark.parametrize("settlement", ["reject", "acknowledge"])
 def test_rejected_message_blocks_no_later_one_after_a_restore(cluster, settlement):
     node, peer, address = start_pair(cluster, has_proxies=True)
     backup = peer.create_backup()

@@ -189,6 +189,11 @@ impl Identity {
         self.sessions.supply_claims(context, id, entry);
     }
 
+    /// See [`Sessions::delete_imported_claim`].
+    pub fn delete_imported_claim(&self, context: &mut Context, id: AgentId, claim: LoggedClaim) {
+        self.sessions.delete_imported_claim(&mut context.io.store, id, claim);
+    }
+
     /// See [`Sessions::may_have_lost_claim`].
     pub fn may_have_lost_claim(
         &self,

@@ -117,6 +117,13 @@ impl Sessions {
         store.get(&IMPORTED_CLAIMS, &(id, digest)).map(|(expires_at, _)| expires_at)
     }
 
+    /// Deletes the import of `claim`, unless it has another expiry.
+    pub fn delete_imported_claim(&self, store: &mut Store, id: AgentId, claim: LoggedClaim) {
+        if self.get_imported_expiry(store, id, claim.digest) == Some(claim.expires_at) {
+            store.delete(&IMPORTED_CLAIMS, &(id, claim.digest));
+        }
+    }
+
     /// Whether the imports may lack a claim with `expires_at` that a state with `fence` reported.
     pub fn may_lack_import(&self, id: AgentId, fence: u32, expires_at: Timestamp) -> bool {
         self.imports.get(&id).is_some_and(|import| {

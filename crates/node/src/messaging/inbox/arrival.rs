@@ -8,7 +8,7 @@ use zoweave_protocol::content::{Disposition, MessageContent, Rejection, TaskPart
 use zoweave_protocol::{EnvelopeHeader, Failure, FailureReason, Timestamp};
 
 use super::backpressure::exceeds_finished_share;
-use super::logged_claims::may_have_lost_claim;
+use super::logged_claims::{delete_superseded_import, may_have_lost_claim};
 use super::pruning::{delete_record, may_have_been_skipped, may_have_pruned_first_send};
 use super::send_comparison::{RecordedSend, SendRelation};
 use super::tables::{
@@ -35,11 +35,16 @@ impl Inbox {
         self.gaps.notify_successors(key);
         if let Some(disposition) = disposition {
             let receipt = build_receipt(key, header.expires_at, disposition);
-            services.receipts.push(Receipt { send, ..receipt });
+            // Otherwise a backup could process a refused send after its successors.
+            let needs_logged_claim = matches!(disposition, Disposition::Finished(_))
+                && services.store().get(&FINISHED, &key).is_some_and(|finished| {
+                    finished.is_extended && finished.expires_at == header.expires_at
+                });
+            services.receipts.push(Receipt { send, needs_logged_claim, ..receipt });
         }
     }
 
-    /// Returns the answer to a copy that changes no row.
+    /// Returns the answer to a copy whose outcome no row holds.
     fn record_copy(
         &mut self,
         services: &mut Services,
@@ -67,11 +72,6 @@ impl Inbox {
                 return self.record_later_copy(services, key, message, accepted);
             }
             _ if accepted.header.expires_at <= self.pruned_until => FailureReason::Expired,
-            (None, ..)
-                if may_have_pruned_first_send(services.store(), key, accepted.content.send) =>
-            {
-                FailureReason::SenderRestored
-            }
             // A consumer can settle by the id alone, so the new message waits at its sender.
             (_, _, Some(earlier))
                 if earlier.is_claimed() || earlier.dead_letter_reason.is_some() =>
@@ -87,7 +87,48 @@ impl Inbox {
                 return self.record_first_copy(services, key, finished, accepted);
             }
         };
+        if let (Some(Conflicting | Repeated), Some(finished)) = (relation, finished) {
+            self.link_refused_send(services, key, finished, &accepted);
+        }
         Some(build_uncertain_disposition(reason))
+    }
+
+    /// Lets the successors of a refused send follow the record that refuses it. That record then
+    /// lasts until the send's expiry, so no later copy of the send is processed after them.
+    fn link_refused_send(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        mut finished: FinishedMessage,
+        accepted: &AcceptedMessage,
+    ) {
+        let (link, stored) = (build_link(&accepted.header, &accepted.content), finished.link);
+        let is_current = link.sender_sequence_number > stored.sender_sequence_number
+            || (link.sender_sequence_number == stored.sender_sequence_number
+                && link.accepted_at >= stored.accepted_at);
+        // A send of version 0.1 or 0.2 would take the record's outcome, in a probe's receipt, for its own.
+        let has_digest = accepted.content.send.is_some_and(|send| send.digest.is_some());
+        // A record that outlived this send would also stand for the sender's next one with its id.
+        if is_current && has_digest && accepted.header.expires_at >= finished.expires_at {
+            self.move_record(services, key, &mut finished, accepted);
+        }
+    }
+
+    /// Stores `finished` with the link of `accepted`, and with the later of their expiries.
+    fn move_record(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        finished: &mut FinishedMessage,
+        accepted: &AcceptedMessage,
+    ) {
+        let link = build_link(&accepted.header, &accepted.content);
+        finished.link = link.with_predecessor(self.find_predecessor(services, key, link));
+        finished.is_extended |= accepted.header.expires_at > finished.expires_at;
+        finished.expires_at = finished.expires_at.max(accepted.header.expires_at);
+        let deadline = services.context.io.clock.compute_retention_deadline(finished.expires_at);
+        finished.retained_until = finished.retained_until.max(deadline);
+        services.store_mut().put(&FINISHED, &key, finished);
     }
 
     fn record_duplicate(
@@ -103,14 +144,7 @@ impl Inbox {
             || finished.send != recorded_send
             || may_have_moved(&accepted.header, finished.link, finished.expires_at)
         {
-            let link = build_link(&accepted.header, &accepted.content);
-            finished.link = link.with_predecessor(self.find_predecessor(services, key, link));
-            finished.is_extended |= accepted.header.expires_at > finished.expires_at;
-            finished.expires_at = finished.expires_at.max(accepted.header.expires_at);
-            let deadline =
-                services.context.io.clock.compute_retention_deadline(finished.expires_at);
-            finished.retained_until = finished.retained_until.max(deadline);
-            services.store_mut().put(&FINISHED, &key, &finished);
+            self.move_record(services, key, &mut finished, accepted);
         }
         queue_outcome(services, key, finished);
     }
@@ -123,6 +157,9 @@ impl Inbox {
         accepted: AcceptedMessage,
     ) -> Option<Disposition> {
         let recipient_sequence_number = accepted.content.recipient_sequence_number;
+        if let Some((finished, send)) = expired_record.as_ref().zip(accepted.content.send) {
+            delete_superseded_import(services, key, finished, send);
+        }
         let may_have_been_processed = may_have_lost_claim(
             services,
             key,
@@ -130,7 +167,11 @@ impl Inbox {
             accepted.content.send,
             accepted.header.expires_at,
         );
-        let reason = if may_have_been_processed {
+        let may_be_pruned = expired_record.is_none()
+            && may_have_pruned_first_send(services.store(), key, accepted.content.send);
+        let reason = if may_be_pruned {
+            Some(FailureReason::SenderRestored)
+        } else if may_have_been_processed {
             Some(FailureReason::OutcomeUnknown)
         } else {
             find_arrival_failure(services, key, &accepted)
@@ -155,10 +196,11 @@ impl Inbox {
 
         let (expires_at, io) = (accepted.header.expires_at, &mut services.context.io);
         self.expiry.insert_urgent(&mut io.store, io.clock.convert_to_run_time(expires_at), key);
-        if may_have_been_processed && !accepted.content.is_withdrawn {
+        if reason == Some(FailureReason::OutcomeUnknown) && !accepted.content.is_withdrawn {
             let message = self.create_message(services, key, send, accepted);
             self.fail_message(services, key, message, FailureReason::OutcomeUnknown);
         } else if let Some(reason) = reason {
+            let may_have_been_processed = may_have_been_processed || may_be_pruned;
             let result = Err(Failure { reason, may_have_been_processed });
             let retained_until = io.clock.compute_retention_deadline(expires_at);
             let link = build_link(&accepted.header, &accepted.content);
@@ -170,11 +212,17 @@ impl Inbox {
                 retained_until,
                 recipient_sequence_number,
                 is_extended: false,
+                was_claimed_in_order: false,
                 link: link.with_predecessor(self.find_predecessor(services, key, link)),
                 sender_hub: accepted.sender.home,
                 follows_task_end: false,
             };
-            store_outcome(services, key, accepted.content.task, finished);
+            store_outcome(
+                services,
+                key,
+                accepted.content.task.filter(|_| !may_be_pruned),
+                finished,
+            );
         } else {
             let mut message = self.create_message(services, key, send, accepted);
             let link = message.link;

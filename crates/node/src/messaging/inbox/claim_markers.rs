@@ -31,7 +31,7 @@ const UNPROCESSED_REASONS: [FailureReason; 7] = [
 
 #[derive(Clone, Copy, Serialize)]
 enum Marker {
-    /// The message has failed, or was logged ahead of an earlier message of its stream.
+    /// The message may have been logged ahead of an earlier message of its stream.
     OutOfOrder,
     /// The message with this expiry has failed without `may_have_been_processed`.
     Unprocessed(Timestamp, FailureReason),
@@ -39,6 +39,8 @@ enum Marker {
     Released(SendId, u8),
     /// A claim has followed that release, and so all earlier ones.
     ClaimedAgain(SendId, u8),
+    /// The message has failed after a claim that followed those of all earlier messages.
+    FailedInOrder,
 }
 
 /// Returns the markers that accompany the claim of an unfinished message.
@@ -73,7 +75,8 @@ pub(super) fn list_release_overrides(
 pub fn list_outcome_markers(services: &Services, receipt: &Receipt) -> Vec<LoggedClaim> {
     let key = InboxKey { agent: receipt.agent, sender: receipt.peer, id: receipt.message_id };
     let expires_at = receipt.message_expires_at;
-    let mut markers = vec![build_marker(services, key, expires_at, Marker::OutOfOrder)];
+    let marker = if receipt.is_in_order { Marker::FailedInOrder } else { Marker::OutOfOrder };
+    let mut markers = vec![build_marker(services, key, expires_at, marker)];
     if let Disposition::Finished(Err(failure)) = receipt.disposition
         && !failure.may_have_been_processed
         && !may_have_lost_claim(
@@ -155,6 +158,7 @@ pub(super) fn is_still_released(
         && !(message.release_count + 1..=MAX_RELEASE_COUNT)
             .any(|number| is_imported(services, key, Marker::ClaimedAgain(send_id, number)))
         && !is_imported(services, key, Marker::OutOfOrder)
+        && !is_imported(services, key, Marker::FailedInOrder)
         && !services.identity.may_lack_import(
             key.agent,
             message.recipient_sequence_number,

@@ -9,7 +9,7 @@ use zoweave_protocol::{AgentId, StateVersion, Timestamp};
 use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::claim_markers::{list_claim_markers, list_outcome_markers, list_release_overrides};
-use super::tables::{FINISHED, InboxKey, InboxMessage, UNFINISHED};
+use super::tables::{FINISHED, FinishedMessage, InboxKey, InboxMessage, UNFINISHED};
 use super::{Inbox, build_outcome_receipt};
 use crate::messaging::outbox::{FactKey, read_logged_facts};
 use crate::messaging::services::Services;
@@ -120,6 +120,25 @@ impl Inbox {
         }
         let claim = services.build_claim(key.agent, key.sender, key.id, message.copy.expires_at);
         services.identity.report_claim(services.context, key.agent, claim)
+    }
+}
+
+/// Deletes the imported claim of the delivered message `finished`, if `send` has other content and
+/// follows its expiry. The record has all that the claim states, and shows that `send` is no retry of it.
+pub(super) fn delete_superseded_import(
+    services: &mut Services,
+    key: InboxKey,
+    finished: &FinishedMessage,
+    send: SendIdentity,
+) {
+    let digests = finished.send.latest.and_then(|recorded| recorded.digest).zip(send.digest);
+    if finished.result.is_ok()
+        && !finished.is_extended
+        && finished.expires_at <= send.accepted_at.min(services.steady_time())
+        && digests.is_some_and(|(recorded, digest)| recorded != digest)
+    {
+        let claim = services.build_claim(key.agent, key.sender, key.id, finished.expires_at);
+        services.identity.delete_imported_claim(services.context, key.agent, claim);
     }
 }
 

@@ -109,6 +109,7 @@ pub const ADD_FINISHED_IDENTITIES: Migration = Migration {
                 retained_until: old.retained_until,
                 recipient_sequence_number: old.recipient_sequence_number,
                 is_extended: old.is_extended,
+                was_claimed_in_order: false,
                 link: convert_link(old.link),
                 sender_hub: old.sender_hub,
                 follows_task_end: false,

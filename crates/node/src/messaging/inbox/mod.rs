@@ -387,6 +387,8 @@ impl Inbox {
         message: &mut InboxMessage,
         result: Result<(), Failure>,
     ) {
+        let was_claimed_in_order =
+            message.is_claimed() && !message.is_task_update() && !message.follows_gap();
         self.remove_from_indexes(services.store(), key, message);
         self.accounts.release_message(key, &message.copy);
         services.store_mut().delete(&UNFINISHED, &key);
@@ -406,6 +408,7 @@ impl Inbox {
                     .compute_retention_deadline(message.copy.expires_at),
                 recipient_sequence_number: message.recipient_sequence_number,
                 is_extended: message.is_extended,
+                was_claimed_in_order,
                 link: message.link,
                 sender_hub: message.copy.sender_hub,
                 follows_task_end: false,
@@ -463,6 +466,9 @@ fn build_outcome_receipt(key: InboxKey, finished: FinishedMessage) -> Receipt {
         send,
         recipient_sequence_number,
         needs_logged_claim,
+        is_in_order: finished.was_claimed_in_order
+            && !finished.is_extended
+            && finished.link.predecessor.is_none(),
         follows_task_end: finished.follows_task_end,
         ..receipt
     }
@@ -491,6 +497,7 @@ fn build_receipt(
         send: None,
         recipient_sequence_number: 0,
         needs_logged_claim: false,
+        is_in_order: false,
         is_resealed: false,
         follows_task_end: false,
         disposition,

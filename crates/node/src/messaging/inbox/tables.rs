@@ -179,6 +179,8 @@ pub(super) struct FinishedMessage {
     pub recipient_sequence_number: u32,
     /// As [`InboxMessage::is_extended`].
     pub is_extended: bool,
+    /// A consumer held the message at its outcome, and it had overtaken no earlier one.
+    pub was_claimed_in_order: bool,
     /// Names the message for which its successors must wait.
     pub link: Link,
     /// The message has failed after this side's application ended its task.

@@ -37,6 +37,8 @@ pub struct Receipt {
     pub recipient_sequence_number: u32,
     /// The receipt waits for the confirmation of a report that lists its message.
     pub needs_logged_claim: bool,
+    /// The message was claimed after all earlier ones of its stream.
+    pub is_in_order: bool,
     /// The receipt only repeats an earlier one under a new key, so it advances no state version.
     pub is_resealed: bool,
     /// See [`ReceiptContent::follows_task_end`].

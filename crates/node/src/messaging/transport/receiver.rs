@@ -519,6 +519,7 @@ fn request_new_copy(
             send: None,
             recipient_sequence_number: 0,
             needs_logged_claim: false,
+            is_in_order: false,
             is_resealed: false,
             follows_task_end: false,
             disposition: Disposition::Rejected {
