@@ -1,6 +1,6 @@
 # 34.8 A stopped hub without running nodes blocks the removal of its cosigners
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -18,12 +18,12 @@ has reached it (`can_take_over` in `hub/src/views/roles.rs`).
 
 ## Fix
 
-None was attempted. An obsolete view could permit a takeover. The error could at least name the absent hub.
+A cosigner also takes over without nodes if the group's view is obsolete and the home hub is unresponsive.
 
 ## Tests
 
-Expected to fail: `test_hub_is_removable_while_another_is_down` in `tests/regressions/test_hub_removal.py`.
+`test_hub_is_removable_while_another_is_down` in `tests/regressions/test_hub_removal.py`.
 
-## Remaining
+## Cost
 
-While a hub is down and none of its nodes runs, `publish` does not remove any of its cosigners, and names the wrong hub to start.
+A change of an absent hub's group causes a failover, and a failback when that hub returns.

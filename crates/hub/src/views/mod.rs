@@ -87,8 +87,7 @@ impl Views {
     /// Whether only a majority of an earlier version of the group is known to store its view. After
     /// a further change, a majority might no longer include one of those members.
     pub fn has_obsolete_view(&self, home: HubId) -> bool {
-        self.get_view(home)
-            .is_some_and(|view| view.group_version != self.members[&home].group.version)
+        self.members.get(&home).is_some_and(Member::has_obsolete_view)
     }
 
     /// Returns the view in which this hub may attach the agents of `home` now.
@@ -158,7 +157,7 @@ impl Views {
         }
     }
 
-    /// Only a member that a node of the group reaches takes over from another.
+    /// Unless the view is obsolete, only a member that a node of the group reaches takes over.
     pub fn set_has_nodes(&mut self, home: HubId, has_nodes: bool) {
         if let Some(member) = self.members.get_mut(&home)
             && std::mem::replace(&mut member.roles.has_nodes, has_nodes) != has_nodes

@@ -67,6 +67,10 @@ impl Member {
             && self.roles.handover != Handover::Refused
     }
 
+    pub fn has_obsolete_view(&self) -> bool {
+        self.voter.votes.installed.is_some_and(|view| view.group_version != self.group.version)
+    }
+
     pub fn begin_stop(&mut self) {
         self.roles.is_stopping = true;
         self.wakeup.request_flush();
@@ -153,9 +157,13 @@ impl Member {
     }
 
     fn can_take_over(&self, context: &Context) -> bool {
+        // A change of the group settles only with a new view, which an absent home hub cannot propose.
+        let needs_view = self.is_in_group()
+            && self.has_obsolete_view()
+            && !context.links.is_responsive(self.group.home);
         // With two members, every majority includes the home hub.
         let has_capacity = self.group.cosigners.len() > 1
-            && self.roles.has_nodes
+            && (self.roles.has_nodes || needs_view)
             && !self.roles.is_counter_stalled
             && !self.roles.is_clock_wrong
             && !context.io.store.is_disk_full();
