@@ -1,6 +1,6 @@
 # 34.1 A hub that is added again signs a revoked key
 
-State: open
+State: partly fixed
 
 ## Found by
 
@@ -19,14 +19,26 @@ cosigners, and a signing key ends the withholding. The rotation's bulletin has e
 
 ## Fix
 
-None was attempted. `add-hub` could refuse a key that an earlier version listed. Or the hub could attach none of its stored agents
-before it has read its last former cosigners. An owner proof would not stop the restored directory.
+The hub searches the earlier federation versions for its own removals (`hub/src/witness/catch_up/former_groups.rs`). Before it
+catches up on any agent, it pulls the retained replicas of the cosigners that it had at each. Every hub now answers a home hub's
+pulls. The file's format is unchanged, and an emptied hub fetches the versions from its peers.
+
+Refusing the key in `add-hub` was rejected: it covers no file from 0.2, and leaves a hub that was removed by mistake no way back.
+An owner proof would not stop the restored directory.
 
 ## Tests
 
-Expected to fail: `test_hub_that_is_added_again_signs_no_revoked_key` in `tests/regressions/test_hub_removal.py`.
+`test_hub_that_is_added_again_signs_no_revoked_key`, with an intact and an empty disk, and
+`test_hub_that_is_added_again_serves_its_abandoned_agents` in `tests/regressions/test_hub_removal.py`.
+
+## Cost
+
+A hub that is added again serves nobody until a majority of its former cosigners run, and waits 10 s more for the rest. Any hub
+waits 10 s, once, if no peer has an earlier version that its search needs.
 
 ## Remaining
 
-If a hub that missed an agent's move is removed, and over 12 hours after that agent's last rotation is added again with other
-cosigners, the agent's revoked key gets a notice there.
+A hub that is added again with other cosigners can still sign a revoked key if every former cosigner that stored the revocation
+has left or lost it, or if neither the hub nor a peer supplies a version that lists its former group. Hubs do not exchange version 1.
+
+The session log of a failover before the removal is not merged. This follows from the code, and no test shows an effect.

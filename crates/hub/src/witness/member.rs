@@ -20,7 +20,7 @@ use super::replica::{LogChanges, Replica};
 use super::validation::check_limits;
 use crate::{Context, Event};
 
-/// A hub that the group's last change has removed has neither role, and only answers pulls.
+/// A hub that has left the group has neither role, and only answers pulls.
 pub(super) struct Member {
     pub replica: Replica,
     frames: FrameQueue,
@@ -47,6 +47,7 @@ impl Member {
             pulls_resume_at: None,
             due_at: Instant::default(),
         };
+        member.catch_up.search_former_groups(context, &member.replica);
         member.contact_peers(context);
         member
     }
@@ -98,7 +99,9 @@ impl Member {
     /// Returns the prioritized agents that are now merged from a read quorum.
     pub fn take_caught_up_agents(&mut self) -> Vec<AgentId> {
         match &self.proposer {
-            Some(proposer) if proposer.is_established() => {
+            Some(proposer)
+                if proposer.is_established() && self.catch_up.has_merged_former_groups() =>
+            {
                 self.catch_up.agent_reads.take_completed()
             }
             _ => Vec::new(),
@@ -112,6 +115,7 @@ impl Member {
             self.catch_up.restores.has_fetched_version = true;
             self.frames = FrameQueue::default();
             self.restart_catch_up();
+            self.catch_up.search_former_groups(context, &self.replica);
             self.cosigner.iter_mut().for_each(Cosigner::handle_group_change);
             self.proposer.iter_mut().for_each(|proposer| proposer.replace_invalid_notices(context));
             self.contact_peers(context);
@@ -282,7 +286,10 @@ impl Member {
             proposer
                 .iter_mut()
                 .for_each(|proposer| proposer.handle_caught_up(context, replica, quorum));
-        } else if may_finish && catch_up.agent_reads.has_quorum(replica) {
+        } else if may_finish
+            && catch_up.has_merged_former_groups()
+            && catch_up.agent_reads.has_quorum(replica)
+        {
             proposer
                 .iter_mut()
                 .for_each(|proposer| proposer.handle_counters_merged(context, replica));
@@ -319,7 +326,13 @@ impl Member {
     }
 
     fn is_peer(&self, hub: HubId) -> bool {
-        self.replica.group.contains(hub) || self.replica.group.former_cosigner() == Some(hub)
+        self.replica.group.contains(hub)
+            || self.replica.group.former_cosigner() == Some(hub)
+            || self.is_former_source(hub)
+    }
+
+    fn is_former_source(&self, hub: HubId) -> bool {
+        self.catch_up.list_former_sources().any(|source| source == hub)
     }
 
     fn contact_peers(&mut self, context: &mut Context) {
@@ -349,7 +362,12 @@ impl Member {
                 .requester()
                 .send_reply(context, GroupReply::Refused { promised_number });
         }
-        if !admit_frame(context, &mut self.replica, job, self.catch_up.state(), &mut inbound) {
+        // The federation file no longer has the group that proves an acting primary's new agents.
+        let is_former_log = self.is_former_source(inbound.peer)
+            && matches!(inbound.frame.body, GroupBody::Reply(_));
+        if !is_former_log
+            && !admit_frame(context, &mut self.replica, job, self.catch_up.state(), &mut inbound)
+        {
             return;
         }
         match &inbound.frame.body {

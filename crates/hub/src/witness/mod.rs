@@ -35,7 +35,7 @@ mod validation;
 use std::time::Duration;
 
 use zoweave_protocol::key_log::Evidence;
-use zoweave_protocol::wire::group::{GroupFrame, GroupView};
+use zoweave_protocol::wire::group::{GroupBody, GroupFrame, GroupRequest, GroupView};
 use zoweave_protocol::{AgentId, AgentRecord, Group, HubId, Instant, Notice, Tip};
 use zoweave_runtime::LinkId;
 
@@ -61,7 +61,8 @@ const STOP_IDLE_TIMEOUT: Duration = Duration::from_millis(100);
 pub struct Witness {
     /// The hub's own group comes first.
     members: Vec<Member>,
-    /// The groups whose last change removed this hub. It only answers their pulls.
+    /// The groups whose last change removed this hub, or whose home hub has asked for what this hub
+    /// retains. It only answers their pulls.
     former: Vec<Member>,
     deferred_events: DeferredEvents,
     announcements: Announcements,
@@ -254,6 +255,9 @@ impl Witness {
         if let Some(stop) = &mut self.stop {
             stop.idle_at = context.io.now.monotonic + STOP_IDLE_TIMEOUT;
         }
+        if !self.admit_retained_read(context, &inbound) {
+            return;
+        }
         let mut members = self.members.iter_mut().chain(&mut self.former);
         if let Some(member) = members.find(|member| member.home() == inbound.frame.home) {
             member.enqueue_frame(inbound);
@@ -361,6 +365,29 @@ impl Witness {
             .map(|group| Member::start(context, group.clone()))
             .collect();
         self.update_disk_states(context);
+    }
+
+    /// A hub outside a group serves only the home hub's pulls, for which this loads its retained
+    /// replica. Returns false if `inbound` is any other frame for such a group.
+    fn admit_retained_read(&mut self, context: &mut Context, inbound: &InboundFrame) -> bool {
+        use GroupRequest::{Compare, Fetch, ReadLogs};
+        let (home, hub) = (inbound.frame.home, context.hub_id);
+        let group = context.federation.get_group(home);
+        let is_outside =
+            |group: &&Group| !group.contains(hub) && group.former_cosigner() != Some(hub);
+        let Some(group) = group.filter(is_outside).cloned() else { return true };
+        let is_admitted = inbound.peer == home
+            && inbound.frame.federation_version == group.version
+            && matches!(
+                inbound.frame.body,
+                GroupBody::Request(Compare { .. } | Fetch(_) | ReadLogs(_))
+            );
+        if is_admitted && self.former.iter().all(|member| member.home() != home) {
+            let mut member = Member::start(context, group);
+            member.update_disk_state(context, self.is_disk_checked);
+            self.former.push(member);
+        }
+        is_admitted
     }
 
     fn update_disk_states(&mut self, context: &mut Context) {

@@ -11,11 +11,12 @@
 //! hold every earlier fact. A member also catches up again when it follows another as the primary.
 
 mod agent_reads;
+mod former_groups;
 mod pull;
 mod quorum;
 mod restores;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::RngExt;
@@ -28,6 +29,7 @@ use zoweave_runtime::scheduling::Cost;
 use zoweave_runtime::{LinkId, Store};
 
 use self::agent_reads::AgentReads;
+use self::former_groups::FormerGroups;
 use self::pull::{Claims, Pull};
 pub(super) use self::quorum::Quorum;
 use self::quorum::{MergedMembers, find_quorum};
@@ -52,6 +54,8 @@ pub(super) struct CatchUp {
     /// Empty unless this member is catching up, and is the home hub or the primary.
     pub agent_reads: AgentReads,
     pub restores: RestoreCheck,
+    /// Present at the home hub until it has merged the groups that it had before a removal.
+    former_groups: Option<FormerGroups>,
     /// A current peer counts only once it has promised this view, and so signs no earlier one's round.
     min_promised_number: u64,
     /// The highest promise in any summary.
@@ -74,6 +78,7 @@ impl CatchUp {
             claims: Claims::new(),
             agent_reads: AgentReads::default(),
             restores: RestoreCheck::default(),
+            former_groups: None,
             min_promised_number: 0,
             max_promised_number: 0,
             home_view_number: 0,
@@ -97,6 +102,22 @@ impl CatchUp {
         self.claims = Claims::new();
         self.agent_reads =
             AgentReads::new(self.member != replica.group.home && self.state().is_current());
+    }
+
+    /// Call this at the start, and after a change of the group.
+    pub fn search_former_groups(&mut self, context: &Context, replica: &Replica) {
+        if self.member == replica.group.home {
+            self.former_groups = FormerGroups::start_search(context);
+        }
+    }
+
+    /// Lists the cosigners that this hub had at its removals, until it has merged enough of them.
+    pub fn list_former_sources(&self) -> impl Iterator<Item = HubId> {
+        self.former_groups.iter().flat_map(FormerGroups::list_cosigners)
+    }
+
+    pub fn has_merged_former_groups(&self) -> bool {
+        self.former_groups.is_none()
     }
 
     /// Has the requesters that could not use this member's summary ask again.
@@ -124,6 +145,7 @@ impl CatchUp {
     /// Lists the hubs from which a member that has not caught up has completed no pull.
     pub fn list_awaited_members(&self, context: &Context, replica: &Replica) -> Vec<HubId> {
         (replica.group.members().chain(self.find_unread_former_cosigner(context, replica)))
+            .chain(self.list_unread_former_sources(context, replica))
             .filter(|hub| self.state() != MemberState::CaughtUp && !self.merged.contains_key(hub))
             .collect()
     }
@@ -148,7 +170,8 @@ impl CatchUp {
         };
         let is_finished = is_caught_up(self.member) && replica.is_settled();
         let is_source = replica.group.contains(self.member) && replica.group.contains(peer)
-            || self.find_unread_former_cosigner(context, replica) == Some(peer);
+            || self.find_unread_former_cosigner(context, replica) == Some(peer)
+            || self.list_unread_former_sources(context, replica).contains(&peer);
         if is_source && !is_finished && !is_caught_up(peer) {
             self.start_pull(context, replica, peer);
         }
@@ -291,6 +314,8 @@ impl CatchUp {
             *merged_state = state.max(*merged_state);
             false
         });
+        self.poll_former_groups(context, replica);
+        let may_finish = may_finish && self.has_merged_former_groups();
         let quorum = if may_finish { self.finish_catch_up(context, replica) } else { None };
         if self.state().is_current()
             && self.restores.get_disk_state(self.member) != DiskState::Intact
@@ -315,6 +340,7 @@ impl CatchUp {
 
     pub fn next_timeout(&self) -> Instant {
         (self.pulls.values().filter_map(Pull::deadline).chain(self.restores.next_timeout()))
+            .chain(self.former_groups.as_ref().map(|groups| groups.next_poll_time))
             .fold(self.reconcile_at, Instant::min)
     }
 
@@ -368,6 +394,24 @@ impl CatchUp {
                 && context.federation.get_hub(*hub).is_some()
                 && !self.merged.contains_key(hub)
         })
+    }
+
+    /// Omits the members of the current group, from which this hub pulls anyway.
+    fn list_unread_former_sources(&self, context: &Context, replica: &Replica) -> BTreeSet<HubId> {
+        (self.list_former_sources())
+            .filter(|hub| !replica.group.contains(*hub) && !self.merged.contains_key(hub))
+            .filter(|hub| context.federation.get_hub(*hub).is_some())
+            .collect()
+    }
+
+    fn poll_former_groups(&mut self, context: &mut Context, replica: &Replica) {
+        self.former_groups
+            .take_if(|groups| groups.poll_completion(context, &replica.group, &self.merged));
+        for source in self.list_unread_former_sources(context, replica) {
+            if context.connect_to_hub(source).is_some() && !self.pulls.contains_key(&source) {
+                self.start_pull(context, replica, source);
+            }
+        }
     }
 
     fn record_settlement(&self, store: &mut Store, replica: &mut Replica) {
