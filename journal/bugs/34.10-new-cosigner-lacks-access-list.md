@@ -1,6 +1,6 @@
 # 34.10 A new cosigner lacks the access list of a stopped node
 
-State: open
+State: partly fixed
 
 ## Found by
 
@@ -18,13 +18,21 @@ not wait for them.
 
 ## Fix
 
-None was attempted. A catch-up could include them, which needs each list's group.
+After a change of its group, the home hub forwards the entries that nodes have written there to all its cosigners, one acknowledged
+page at a time (`hub/src/access_backfill.rs`). It starts again after a restart until all have stored the last page.
 
 ## Tests
 
-Expected to fail: `test_new_cosigner_returns_the_access_list_of_a_stopped_node` in `tests/regressions/test_hub_removal.py`.
+`test_new_cosigner_returns_the_access_list_of_a_stopped_node` in `tests/regressions/test_hub_removal.py`, and
+`backfill_covers_each_entry_of_a_node_once_and_no_forwarded_entry` in `hub/src/access_lists.rs`.
+
+## Cost
+
+Each change sends all lists to each cosigner. Rows name no group, so that includes the lists that the hub holds as another
+group's backup, and nothing deletes those copies.
 
 ## Remaining
 
-If all cosigners are replaced while a node is stopped, restoring its home hub and its directory lifts the blocks since the
-backups.
+Restoring a stopped node's directory and its home hub can still lift blocks if that hub was down while most of its cosigners were
+replaced. Cosigners cannot forward a list, since its rows name no group, and `publish` does not wait for the home hub's transfer.
+There was no time to attempt that.

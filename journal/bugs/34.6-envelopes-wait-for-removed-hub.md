@@ -1,6 +1,6 @@
 # 34.6 Envelopes wait for a removed hub, and block their holder's removal
 
-State: open
+State: partly fixed
 
 ## Found by
 
@@ -19,15 +19,21 @@ hubs that have left the federation.
 
 ## Fix
 
-None was attempted. The report could omit those queues. For delivery, the holder would have to get the recipient's log from the
-former cosigners.
+The holder scans its queues for removed hubs, asks their last cosigners for each recipient's retained log, verifies it, and
+redirects the envelopes to the home that it names (`hub/src/relay/removed_hubs.rs`). Receipts for a removed hub no longer count in
+`has_mail_in_transit`. Messages still do, since removing their holder loses them.
 
 ## Tests
 
-Expected to fail: `test_stored_mail_follows_a_move_from_a_removed_hub` and `test_receipt_for_a_removed_hub_blocks_no_removal` in
+`test_stored_mail_follows_a_move_from_a_removed_hub` and `test_receipt_for_a_removed_hub_blocks_no_removal` in
 `tests/regressions/test_hub_removal.py`.
+
+## Cost
+
+While a hub stores envelopes for a removed hub, it scans them about once a minute, at up to 1,600 per second.
 
 ## Remaining
 
-Mail that a hub stores for a removed hub reaches a moved recipient only if its sender returns, and until it expires, removing its
-holder needs `--abandon-mail`.
+If an agent moves only after `--abandon-agents` has removed its hub, the mail that other hubs store for it arrives only if its
+sender returns. The former cosigners do not store that move. Until the mail expires, removing its holder needs `--abandon-mail`,
+although the error advises starting the removed hub. There was no time to attempt this case.

@@ -12,6 +12,7 @@ use zoweave_protocol::{Digest, HubId, InvitationId, codec};
 use zoweave_runtime::store::{Account, AccountKind, AdmissionError, Migration, Usage};
 use zoweave_runtime::{LinkId, Store, Table};
 
+use crate::access_backfill::BACKFILL_READER;
 use crate::access_relay::{AccessRelay, PageRequest};
 use crate::links::LinkRole;
 use crate::lookup::Limiter;
@@ -19,6 +20,9 @@ use crate::{Context, table_ids};
 
 /// The hub that forwarded a write, if any, and the invitation of the node.
 type Writer = (Option<HubId>, InvitationId);
+
+/// The list, the invitation and the slot.
+pub(crate) type EntryKey = (Digest, [u8; 8], Digest);
 
 const PAGE_ENTRY_COUNT: usize = 256;
 /// A node's batches are smaller, since an entry takes over 32 bytes.
@@ -28,8 +32,7 @@ const QUOTA: Usage = Usage { item_count: 1 << 18, ..Usage::MAX };
 
 /// By list, invitation and slot. A node with a new invitation reads the entries of its earlier ones,
 /// and no invitation overwrites another's.
-const ENTRIES: Table<(Digest, [u8; 8], Digest), SealedEntry> =
-    Table::new(table_ids::ACCESS_ENTRIES_BY_LIST);
+const ENTRIES: Table<EntryKey, SealedEntry> = Table::new(table_ids::ACCESS_ENTRIES_BY_LIST);
 
 pub(crate) const ORDER_ENTRIES_BY_LIST: Migration = Migration {
     format_version: 3,
@@ -89,7 +92,10 @@ pub(crate) fn handle_frame(
         (AccessFrame::ForwardedRead { reader, list, after }, Some(InboundHub(_)), _) => {
             let (entries, next) = read_page(&context.io.store, list, after);
             let page = AccessFrame::ForwardedPage { reader, list, entries, next };
-            context.io.send_early(link, EarlyFrame::new(page));
+            match reader {
+                BACKFILL_READER => context.io.send(link, page),
+                _ => context.io.send_early(link, EarlyFrame::new(page)),
+            }
         }
         (AccessFrame::ForwardedPage { reader, list, entries, next }, Some(OutboundHub(hub)), _) => {
             if check_entries(context, link, &entries, PAGE_ENTRY_COUNT) {
@@ -164,21 +170,47 @@ fn read_page(
     (rows.into_iter().map(|(_, entry)| entry).collect(), next)
 }
 
+/// Returns the frames that forward what nodes have written here in the page of rows after `after`, and
+/// the cursor of the next page.
+pub(crate) fn build_backfill_writes(
+    store: &Store,
+    after: Option<EntryKey>,
+) -> (Vec<AccessFrame>, Option<EntryKey>) {
+    let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+    let rows = store.scan(&ENTRIES, (start, Bound::Unbounded), PAGE_ENTRY_COUNT);
+    let runs = rows.chunk_by(|(first, _), (second, _)| (first.0, first.1) == (second.0, second.1));
+    let writes = runs.filter_map(|run| {
+        let (list, id, _) = run[0].0;
+        let invitation = InvitationId(id);
+        (store.get_usage(&build_account((None, invitation))).item_count > 0).then(|| {
+            let entries = run.iter().map(|(_, entry)| entry.clone()).collect();
+            AccessFrame::ForwardedWrite { invitation, list, entries }
+        })
+    });
+    (writes.collect(), rows.get(PAGE_ENTRY_COUNT - 1).map(|(key, _)| *key))
+}
+
+fn build_account((forwarder, invitation): Writer) -> Account {
+    let mut lists = Account::root().child(AccountKind("access lists"), &());
+    if let Some(hub) = forwarder {
+        lists = lists.child(AccountKind("forwarding hub"), &hub);
+    }
+    lists.child(AccountKind("invitation"), &invitation.0).with_quota(QUOTA)
+}
+
 fn store_entry(
     store: &mut Store,
     writer @ (forwarder, mut invitation): Writer,
     list: Digest,
     entry: &SealedEntry,
 ) -> Result<(), AdmissionError> {
-    let mut lists = Account::root().child(AccountKind("access lists"), &());
     // A hub can name any invitation, so its writes have their own rows and their own share.
-    if let Some(hub) = forwarder {
-        lists = lists.child(AccountKind("forwarding hub"), &hub);
+    if forwarder.is_some() {
         invitation.0.copy_from_slice(&Digest::hash_bytes(&codec::encode(&writer)).0[..8]);
     }
     let key = (list, invitation.0, entry.slot);
     let stored_revision = store.get(&ENTRIES, &key).map(|stored| stored.revision);
-    let account = lists.child(AccountKind("invitation"), &invitation.0).with_quota(QUOTA);
+    let account = build_account((forwarder, invitation));
     if entry.ciphertext.is_empty() {
         if stored_revision.is_some_and(|revision| revision <= entry.revision) {
             store.delete(&ENTRIES, &key);
@@ -227,6 +259,32 @@ mod tests {
             store_entry(&mut store, (forwarder, invitation), list, &entry).unwrap();
         }
         assert_eq!(read_page(&store, list, None).0.len(), 3);
+    }
+
+    #[test]
+    fn backfill_covers_each_entry_of_a_node_once_and_no_forwarded_entry() {
+        let mut store = Store::in_memory();
+        for revision in 0..600_u64 {
+            let (list, slot) =
+                (Digest([revision as u8 % 3; 32]), Digest::hash_bytes(&revision.to_le_bytes()));
+            let entry = SealedEntry { slot, revision, ciphertext: "sealed".into() };
+            for forwarder in [None, Some(HubId::MIN)] {
+                store_entry(&mut store, (forwarder, InvitationId::MIN), list, &entry).unwrap();
+            }
+        }
+        let (mut revisions, mut cursor) = (Vec::new(), Some(None));
+        while let Some(after) = cursor {
+            let (writes, next) = build_backfill_writes(&store, after);
+            for write in writes {
+                let AccessFrame::ForwardedWrite { entries, .. } = write else {
+                    panic!("{write:?}")
+                };
+                revisions.extend(entries.iter().map(|entry| entry.revision));
+            }
+            cursor = next.map(Some);
+        }
+        revisions.sort_unstable();
+        assert_eq!(revisions, Vec::from_iter(0..600));
     }
 
     #[test]

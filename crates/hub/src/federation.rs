@@ -11,6 +11,7 @@ use zoweave_runtime::federation::{
 
 use crate::links::LinkRole;
 use crate::lookup::Limiter;
+use crate::relay::Relay;
 use crate::views::Views;
 use crate::witness::{GroupStatus, Witness};
 use crate::{Context, Event};
@@ -166,6 +167,7 @@ pub(crate) fn build_report(
     context: &Context,
     witness: &Witness,
     views: &Views,
+    relay: &Relay,
 ) -> FederationReport {
     let groups = (witness.list_groups(context).into_iter().filter(|group| group.is_current))
         .map(|GroupStatus { home, is_settled, agent_count, .. }| GroupReport {
@@ -176,7 +178,7 @@ pub(crate) fn build_report(
         .collect();
     let file = context.federation.file();
     let rounds = witness.report_rounds(context);
-    let has_mail_in_transit = crate::relay::has_mail_in_transit(&context.io.store);
+    let has_mail_in_transit = relay.has_mail_in_transit(context);
     FederationReport {
         version: file.version,
         digest: file.compute_digest(),

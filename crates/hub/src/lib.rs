@@ -2,6 +2,7 @@
 //!
 //! [`Hub`] is a state machine without I/O. The server and the simulator both drive it.
 
+mod access_backfill;
 mod access_lists;
 mod access_relay;
 pub mod broadcast;

@@ -1,9 +1,10 @@
 //! The hub's state machine: routes inputs and events to its components.
 
-use zoweave_protocol::wire::BroadcastFrame;
+use zoweave_protocol::wire::{AccessFrame, BroadcastFrame, LookupFrame};
 use zoweave_protocol::{Frame, Instant};
 use zoweave_runtime::machine::{Input, Io, LinkId, Machine, RequestId};
 
+use crate::access_backfill::{AccessBackfill, BACKFILL_READER};
 use crate::access_relay::AccessRelay;
 use crate::broadcast::Broadcast;
 use crate::context::SharedState;
@@ -36,6 +37,7 @@ pub(crate) struct Components {
     federation: FederationUpdates,
     directory: Directory,
     access_relay: AccessRelay,
+    access_backfill: AccessBackfill,
     node_restores: NodeRestoreAlerts,
     duplicates: DuplicateDetector,
     pub health: HealthMonitor,
@@ -113,6 +115,7 @@ impl Components {
             federation: FederationUpdates::start(context),
             directory: Directory::default(),
             access_relay: AccessRelay::default(),
+            access_backfill: AccessBackfill::default(),
             node_restores: NodeRestoreAlerts::default(),
             duplicates: DuplicateDetector::default(),
             health: HealthMonitor::start(context),
@@ -157,11 +160,14 @@ impl Components {
                 &mut self.lookup.limiter,
                 link,
                 frame,
-                |context| build_report(context, &self.witness, &self.views),
+                |context| build_report(context, &self.witness, &self.views, &self.relay),
             ),
             Frame::Tunnel(frame) => context.handle_tunnel_frame(link, frame),
             Frame::Error(error) => context.handle_link_error(link, error),
             Frame::DuplicateHub(report) => self.duplicates.handle_report(context, link, report),
+            Frame::Access(AccessFrame::ForwardedPage { reader: BACKFILL_READER, .. }) => {
+                self.access_backfill.handle_acknowledgement(context, link)
+            }
             Frame::Access(frame) => {
                 let (limiter, relay) = (&mut self.lookup.limiter, &mut self.access_relay);
                 crate::access_lists::handle_frame(context, limiter, relay, link, frame)
@@ -177,6 +183,9 @@ impl Components {
                 self.broadcast.handle_frame(context, &mut self.witness, link, frame);
             }
             Frame::Lookup(frame) => {
+                if let LookupFrame::Answer(answers) = &frame {
+                    self.relay.handle_log_answers(context, link, answers);
+                }
                 let Self { witness, broadcast, lookup, .. } = self;
                 lookup.handle_frame(context, witness, broadcast, link, frame);
             }
@@ -258,6 +267,7 @@ impl Components {
             self.sessions.handle_event(context, &mut self.witness, &mut self.views, &event);
             self.relay.handle_event(context, &event);
             self.access_relay.handle_event(context, &event);
+            self.access_backfill.handle_event(context, &event);
             self.node_restores.handle_event(context, &self.witness, &event);
             self.duplicates.handle_event(&event);
             self.health.handle_event(context, &event);

@@ -27,6 +27,7 @@ use self::later_tips::LaterTips;
 pub(crate) use self::limiter::Limiter;
 pub(crate) use self::limiter::UNAUTHENTICATED_RATE;
 use self::queries::HeldQueries;
+pub(crate) use self::queries::build_retained_answer;
 use crate::broadcast::Broadcast;
 use crate::links::LinkRole;
 use crate::witness::{Witness, read_registrations};

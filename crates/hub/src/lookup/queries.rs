@@ -15,7 +15,7 @@ use super::Lookup;
 use super::forwarder::select_hub;
 use crate::broadcast::Broadcast;
 use crate::links::LinkRole;
-use crate::witness::{AgentStatus, Witness, WitnessStatus};
+use crate::witness::{AgentStatus, Witness, WitnessStatus, read_retained_log};
 use crate::{Context, Event};
 
 /// How long a [`QueryMode::Notice`] query waits for a round or a tip check that can succeed.
@@ -81,6 +81,11 @@ impl Lookup {
                 let status =
                     if is_received { AnswerStatus::Received } else { AnswerStatus::Unknown };
                 self.queue_status(context, link, query.tag, status);
+            } else if query.mode == (QueryMode::Log { member: context.hub_id })
+                && let Some(answer) = build_retained_answer(context, query, page_length)
+                && !witness.has_evidence(context, query.agent)
+            {
+                self.queue_answer(context, link, answer);
             } else if [query.target(), select_hub(context, query)].contains(&context.hub_id)
                 || witness.has_evidence(context, query.agent)
             {
@@ -311,6 +316,21 @@ fn decide_from_replica(context: &mut Context, witness: &mut Witness, query: Quer
         }
     };
     Decision { status, timeout }
+}
+
+/// Returns `None` unless `query.home` has left the federation, and this hub retains the agent's log
+/// from its group.
+pub(crate) fn build_retained_answer(
+    context: &Context,
+    Query { tag, agent, home, known_tip, .. }: Query,
+    page_length: usize,
+) -> Option<Answer> {
+    context.federation.get_hub(home).is_none().then_some(())?;
+    let first = known_tip.map_or(0, |tip| tip.sequence_number.saturating_add(1));
+    let (tip, events) = read_retained_log(&context.io.store, (home, agent), first, page_length)?;
+    let is_complete = events.last().is_none_or(|event| event.tip() == tip);
+    let status = if is_complete { AnswerStatus::LogOnly } else { AnswerStatus::Truncated };
+    Some(Answer { tag, events, status })
 }
 
 /// Adds the page of the log that the requester lacks. A hub that withholds the notice also withholds the

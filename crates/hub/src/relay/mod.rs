@@ -13,6 +13,7 @@ pub(crate) mod migrations;
 mod probes;
 mod queue;
 mod quota;
+mod removed_hubs;
 mod replies;
 mod restarts;
 mod routes;
@@ -33,8 +34,8 @@ use zoweave_runtime::{LinkId, Timers};
 use self::backlog::{EnvelopeSummary, Position};
 use self::barriers::Barriers;
 use self::queue::{Destination, QueueId};
-pub(crate) use self::quota::has_mail_in_transit;
 pub use self::quota::{BacklogUsage, Quotas, Usage};
+use self::removed_hubs::RemovedHubs;
 use self::replies::Replies;
 use self::restarts::RestartNotifier;
 pub(crate) use self::routes::Routes;
@@ -65,6 +66,7 @@ pub(crate) struct Relay {
     durable_acks: AckQueue,
     replies: Replies,
     barriers: Barriers,
+    removed_hubs: RemovedHubs,
     restarts: RestartNotifier,
     next_position: Position,
     /// The link on which each mailbox delivers. Only [`Event::AgentAttached`] replaces it, because a
@@ -99,6 +101,7 @@ impl Relay {
             durable_acks: AckQueue::default(),
             replies: Replies::default(),
             barriers: Barriers::default(),
+            removed_hubs: RemovedHubs::default(),
             restarts: RestartNotifier::default(),
             next_position: backlog::read_next_position(store),
             delivery_links: HashMap::default(),
@@ -218,6 +221,7 @@ impl Relay {
         self.handle_timed_out_transfers(context);
         self.delete_answered(context, routes);
         self.delete_expired(context);
+        self.scan_removed_hubs(context);
         self.transmit_backlog(context, routes);
         self.answer_barriers(context);
         for queue in self.shrunk_queues.drain(..) {
@@ -241,6 +245,7 @@ impl Relay {
         let deadlines = [
             (!self.scheduler.is_empty()).then_some(self.next_expiry_check),
             self.barriers.next_deadline(),
+            self.removed_hubs.next_batch_time,
             self.dial_deadlines.next(),
             self.scheduler.next_deadline(),
             self.transmitter.next_deadline(),

@@ -140,12 +140,6 @@ fn list_accounts(
     .chain(guest_account)
 }
 
-/// Whether the hub stores envelopes that it must still pass on, apart from its own group's mailboxes.
-pub(crate) fn has_mail_in_transit(store: &Store) -> bool {
-    let peers = store.list_usage::<HubId>(&Account::root(), PEER_QUEUE, None, 1);
-    !peers.is_empty() || store.get_usage(&Account::root().child(GUEST_GROUPS, &())).item_count > 0
-}
-
 fn build_relay_account() -> Account {
     Account::root().child(RELAY, &())
 }
@@ -184,6 +178,19 @@ impl Usage {
 }
 
 impl Relay {
+    /// Whether the hub stores envelopes that it must still pass on, apart from its own group's mailboxes.
+    /// Receipts for a removed hub do not count: a sender that lacks one repeats its message.
+    pub fn has_mail_in_transit(&self, context: &Context) -> bool {
+        let first_peer_queue = *Destination::Peer(HubId::MIN).queue_range().start();
+        let is_listed = |hub| context.federation.get_hub(hub).is_some();
+        let guest_usage = context.io.store.get_usage(&Account::root().child(GUEST_GROUPS, &()));
+        guest_usage.item_count > 0
+            || self.scheduler.list_queues(first_peer_queue..).any(|queue| {
+                !queue.has_receipts()
+                    || matches!(queue.destination, Destination::Peer(hub) if is_listed(hub))
+            })
+    }
+
     pub fn read_backlog_usage(&self, store: &Store) -> BacklogUsage {
         let mailboxes = ..=*Destination::Mailbox(AgentId::MAX).queue_range().end();
         BacklogUsage {

@@ -146,6 +146,9 @@ impl Relay {
                 (None, Destination::Mailbox(agent)) => {
                     context.emit(Event::MailWaiting { home, agent })
                 }
+                (None, Destination::Peer(_)) if context.federation.get_hub(home).is_none() => {
+                    self.removed_hubs.request_scan(context.io.now.monotonic)
+                }
                 (None, Destination::Peer(_)) => {
                     let hub = context.get_primary(home);
                     context.emit(Event::PeerAwaited { hub });
@@ -165,7 +168,6 @@ impl Relay {
         }
     }
 
-    /// `new_home` is present if the recipient has moved. This hub then takes the place of the sender's.
     fn reroute_first_envelope(
         &mut self,
         context: &mut Context,
@@ -177,14 +179,25 @@ impl Relay {
         else {
             return;
         };
+        self.scheduler.record_first_envelope(queue, &old_summary);
+        self.scheduler.wake_queues(queue..=queue);
+        self.reroute_envelope(context, (queue, position), old_summary, new_home);
+    }
+
+    /// `new_home` is present if the recipient has moved. This hub then takes the place of the sender's.
+    pub(super) fn reroute_envelope(
+        &mut self,
+        context: &mut Context,
+        (queue, position): (QueueId, Position),
+        old_summary: EnvelopeSummary,
+        new_home: Option<HubId>,
+    ) {
         let summary = new_home.map_or(old_summary, |recipient_hub| EnvelopeSummary {
             sender_hub: context.hub_id,
             recipient_hub,
             ..old_summary
         });
         let destination = select_destination(context, summary.recipient_hub, summary.key.recipient);
-        self.scheduler.record_first_envelope(queue, &old_summary);
-        self.scheduler.wake_queues(queue..=queue);
         let new_queue = QueueId::new(destination, summary.stream(), summary.key.kind);
         self.move_envelope(context, position, (queue, &old_summary), (new_queue, &summary));
     }

@@ -62,6 +62,10 @@ impl Scheduler {
         self.cursors.is_empty()
     }
 
+    pub fn list_queues(&self, queues: impl RangeBounds<QueueId>) -> impl Iterator<Item = QueueId> {
+        self.cursors.range(queues).map(|(queue, _)| *queue)
+    }
+
     pub fn check_queue_limit(&self, queue: QueueId) -> Result<(), Refusal> {
         let is_at_limit = self.queue_counts.get(&queue.sender_hub_hash) >= Some(&MAX_QUEUE_COUNT);
         if is_at_limit && !self.cursors.contains_key(&queue) {
