@@ -50,8 +50,8 @@ def wait_for_stored_envelope(hub):
     wait_until(has_waiting_envelope, f"{hub.name} stores an envelope for another hub")
 
 
-@pytest.mark.parametrize("new_hub_count", [0, mark_known_bug("34.1", 5)])
-def test_hub_that_is_added_again_signs_no_revoked_key(cluster, new_hub_count):
+@pytest.mark.parametrize(("new_hub_count", "is_emptied"), [(0, False), (5, False), (5, True)])
+def test_hub_that_is_added_again_signs_no_revoked_key(cluster, new_hub_count, is_emptied):
     old_hub, *other_hubs = cluster.start_hubs(7, clock_offset_file="clock-offset")
     node = cluster.start_node("node", old_hub)
     node.stop()
@@ -71,12 +71,31 @@ def test_hub_that_is_added_again_signs_no_revoked_key(cluster, new_hub_count):
     if new_hub_count:
         # They cosign for no group, so they become the cosigners of the next hub that is added.
         add_hubs(cluster, [cluster.create_hub() for _ in range(new_hub_count)])
+    if is_emptied:
+        old_hub.restore_backup(None)
 
     add_hubs(cluster, [old_hub])
     copy.start().wait_for_state("alice", "attached", "conflict", "needs_secret", is_required=False)
 
     tip = (cluster.resolve_address(address).get("notice") or {}).get("tip")
     assert_promise(not tip or tip["sequence_number"] > 0, f"a notice names the revoked tip={tip}")
+
+
+def test_hub_that_is_added_again_serves_its_abandoned_agents(cluster):
+    old_hub, peer_hub, *_ = cluster.start_hubs(7)
+    node, peer = cluster.start_node("node", old_hub), cluster.start_node("peer", peer_hub)
+    address = node.create_agent("alice")["address"]
+    peer.create_agent("bob")
+    node.stop()
+    cluster.publish_change("remove-hub", old_hub.name, options=["--abandon-agents"])
+    add_hubs(cluster, [cluster.create_hub() for _ in range(5)])
+    old_hub.stop()
+
+    add_hubs(cluster, [old_hub])
+    node.start().wait_until_ready()
+
+    peer.send_message("bob", address, "text")
+    assert node.receive_texts(60_000) == ["text"]
 
 
 @pytest.mark.parametrize("is_removed", [False, True])
@@ -127,11 +146,10 @@ def test_cancellation_in_a_mailbox_prevents_the_offer_after_a_failover(cluster, 
     assert_promise("request" not in texts, f"the canceled task was offered: texts={texts}")
 
 
-@pytest.mark.parametrize("is_removed", [False, mark_known_bug("34.6", True)])
+@pytest.mark.parametrize("is_removed", [False, True])
 def test_stored_mail_follows_a_move_from_a_removed_hub(cluster, is_removed):
     old_hub, sender_hub, new_hub, *_ = cluster.start_hubs(8)
     node, peer = cluster.start_node("node", old_hub), cluster.start_node("peer", sender_hub)
-    # A group without a running node cannot change while its hub is down (bug 34.8).
     cluster.start_node("other", sender_hub).create_agent("carol")
     address = node.create_agent("alice")["address"]
     peer.create_agent("bob")
@@ -157,7 +175,7 @@ def test_stored_mail_follows_a_move_from_a_removed_hub(cluster, is_removed):
     assert_promise(node.receive_texts(25_000) == ["stored"], "the message stays at its first hub")
 
 
-@pytest.mark.parametrize("has_receipt", [False, mark_known_bug("34.6", True)])
+@pytest.mark.parametrize("has_receipt", [False, True])
 def test_receipt_for_a_removed_hub_blocks_no_removal(cluster, has_receipt):
     hub, dead_hub, new_hub, *_ = cluster.start_hubs(8)
     node, peer = cluster.start_node("node", hub), cluster.start_node("peer", dead_hub)
@@ -176,7 +194,7 @@ def test_receipt_for_a_removed_hub_blocks_no_removal(cluster, has_receipt):
     assert_hub_is_removable(cluster, hub)
 
 
-@pytest.mark.parametrize("has_node", [True, mark_known_bug("34.8", False)])
+@pytest.mark.parametrize("has_node", [True, False])
 def test_hub_is_removable_while_another_is_down(cluster, has_node):
     absent_hub = cluster.start_hubs(7)[0]
     if has_node:
@@ -186,7 +204,25 @@ def test_hub_is_removable_while_another_is_down(cluster, has_node):
     assert_hub_is_removable(cluster, cluster.list_cosigners(absent_hub)[0])
 
 
-@pytest.mark.parametrize("is_replaced", [False, mark_known_bug("34.10", True)])
+def test_hub_and_node_return_after_two_of_their_cosigners_are_removed(cluster):
+    absent_hub = cluster.start_hubs(8)[0]
+    first_cosigner, second_cosigner, peer_hub, *_ = cluster.list_cosigners(absent_hub)
+    node, peer = cluster.start_node("node", absent_hub), cluster.start_node("peer", peer_hub)
+    address = node.create_agent("alice")["address"]
+    peer.create_agent("bob")
+    kill_processes([node, absent_hub])
+    assert_hub_is_removable(cluster, first_cosigner)
+    assert_hub_is_removable(cluster, second_cosigner)
+    kill_processes([first_cosigner, second_cosigner])
+    peer.send_message("bob", address, "text")
+
+    start_processes([absent_hub, node])
+
+    assert node.receive_texts(60_000) == ["text"]
+    assert cluster.resolve_address(address)["notice"]["tip"]["sequence_number"] == 0
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
 def test_new_cosigner_returns_the_access_list_of_a_stopped_node(cluster, is_replaced):
     home_hub, cosigner = cluster.start_hubs(2)
     node, peer = cluster.start_node("node", home_hub), cluster.start_node("peer", home_hub)
