@@ -18,8 +18,12 @@ has the cancellation.
 
 ## Fix
 
-None was attempted. A node could withhold the requests from before its start until the home hub returns, which would delay them
-for the whole failover.
+None exists while a mailbox is on one hub and a failover delivers mail. In history A, the requester has canceled, and the worker's hub has
+stored that and crashed. In B, it has not canceled. The requester is offline in both, and the worker's node and all running hubs of
+its group have received the same frames. The node must offer the request in B, however long the hub stays away, and so does in A.
+
+Storing each cancellation at the backup before its acknowledgement would separate the two. Hubs cannot read envelopes, so that means
+replicating every mailbox. There was no time to attempt it.
 
 ## Tests
 

@@ -9,7 +9,7 @@ An independent model that tested the runbooks under faults.
 ## Symptom
 
 No agent attached after the other five were upgraded. Removing the absent hub then needed `--abandon-agents` and
-`--skip-group-checks`. The runbook says only of 0.1 that each group needs all its members.
+`--skip-group-checks`. The runbook said only of 0.1 that each group needs all its members.
 
 ## Cause
 
@@ -18,7 +18,12 @@ The releases refuse each other, so a rolling upgrade restarts each whole group. 
 
 ## Fix
 
-None was attempted. Step 1 of the runbook could require all hubs for 0.2 too.
+None exists while the releases refuse each other. In history A, five hubs are upgraded with their disks of time T. In B, three of them
+sign a rotation with the sixth after T, while the other two are cut off, and are rolled back to T before the upgrade. The five
+upgraded hubs have equal disks and no current peer in both, and in B only the absent hub has the rotation.
+
+A release that also speaks wire version 2 could catch up from the hubs that still run 0.2. There was no time to attempt that. Step 1 of
+the runbook now states the requirement for both releases.
 
 ## Tests
 
