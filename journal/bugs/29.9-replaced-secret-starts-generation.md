@@ -30,6 +30,9 @@ Release 0.2 wrote no such entry. So a node also adds one for each secret in its 
 `test_holder_of_a_secret_that_was_replaced_before_the_upgrade_lifts_no_block` in `tests/regressions/test_upgraded_secrets.py`, which
 needs a build of 0.2.
 
+Expected to fail: `replaced_secret_lifts_no_block_at_hubs_that_missed_the_replacement` in
+`crates/sim/tests/scripted/access_lists.rs`.
+
 ## Remaining
 
 A block can still be lifted in this way if the hubs that missed the replacement return the copy's lists before another hub returns that

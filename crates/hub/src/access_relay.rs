@@ -10,9 +10,16 @@ use zoweave_runtime::LinkId;
 
 use crate::{Context, Event};
 
+/// Per link. It exceeds the size of any group.
+const MAX_DEFERRED_REQUEST_COUNT: usize = 64;
+
 /// The unanswered requests by node link, and at most one for each member.
 #[derive(Default)]
-pub(crate) struct AccessRelay(BTreeMap<LinkId, BTreeMap<HubId, PageRequest>>);
+pub(crate) struct AccessRelay {
+    requests: BTreeMap<LinkId, BTreeMap<HubId, PageRequest>>,
+    /// Those whose member is not in this hub's version of the federation.
+    deferred_requests: BTreeMap<LinkId, BTreeMap<HubId, PageRequest>>,
+}
 
 #[derive(Clone, Copy)]
 pub(crate) struct PageRequest {
@@ -29,9 +36,27 @@ impl AccessRelay {
         member: HubId,
         request: PageRequest,
     ) {
-        if context.federation.get_hub(member).is_some() && context.charge_reads(link, 1) {
-            self.0.entry(link).or_default().insert(member, request);
-            send_request(context, link, member, request);
+        if context.charge_reads(link, 1) {
+            self.add_request(context, link, member, request);
+        }
+    }
+
+    fn add_request(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        member: HubId,
+        request: PageRequest,
+    ) {
+        if context.federation.get_hub(member).is_some() {
+            self.requests.entry(link).or_default().insert(member, request);
+            return send_request(context, link, member, request);
+        }
+        let requests = self.deferred_requests.entry(link).or_default();
+        if requests.len() < MAX_DEFERRED_REQUEST_COUNT {
+            requests.insert(member, request);
+        } else {
+            context.reject_frame(link, "ReadMemberPage");
         }
     }
 
@@ -42,7 +67,7 @@ impl AccessRelay {
         entries: Vec<SealedEntry>,
         next: Option<AccessCursor>,
     ) {
-        if let Some(requests) = self.0.get_mut(&link)
+        if let Some(requests) = self.requests.get_mut(&link)
             && requests.get(&member).is_some_and(|request| request.list == list)
         {
             requests.remove(&member);
@@ -55,9 +80,19 @@ impl AccessRelay {
 
     pub fn handle_event(&mut self, context: &mut Context, event: &Event) {
         match *event {
-            Event::LinkClosed { link } => drop(self.0.remove(&link)),
+            Event::LinkClosed { link } => {
+                self.requests.remove(&link);
+                self.deferred_requests.remove(&link);
+            }
+            Event::FederationChanged => {
+                for (link, requests) in std::mem::take(&mut self.deferred_requests) {
+                    for (member, request) in requests {
+                        self.add_request(context, link, member, request);
+                    }
+                }
+            }
             Event::PeerConnected { hub } | Event::PeerDisconnected { hub } => {
-                for (&link, requests) in &self.0 {
+                for (&link, requests) in &self.requests {
                     requests
                         .get(&hub)
                         .inspect(|&&request| send_request(context, link, hub, request));

@@ -1,15 +1,22 @@
 //! Blocked senders stay blocked after a restore.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use zoweave_client::types::{Access, AccessRule, Address, Page, RotateRequest};
+use zoweave_client::types::{
+    Access, AccessRule, Address, Page, RotateAgentsRequest, RotateRequest,
+};
 use zoweave_node::access_journal::MemoryJournal;
-use zoweave_node::command::ContactsCommand;
+use zoweave_node::command::{ContactsCommand, IdentityCommand};
+use zoweave_protocol::federation::FederationChange;
 use zoweave_protocol::wire::AccessFrame;
 use zoweave_protocol::{AgentId, AlertKind, Digest, Frame};
 use zoweave_runtime::store::{MemoryDisk, Store, Table};
 use zoweave_sim::{Agent, Backup, FrameAction, Host, Options, Simulation, StopKind};
+
+use crate::federation_changes::publish_change;
 
 zoweave_runtime::define_table_ids! { ACCESS_KEY = 63, }
 
@@ -203,6 +210,17 @@ fn rebuilt_node_reads_the_list_of_an_agents_keys() {
 
 #[test]
 fn key_from_before_an_emergency_rotation_of_format_2_lifts_no_block() {
+    assert!(is_block_retained_after_upgrade(true));
+}
+
+#[test]
+#[should_panic(expected = "bug 29.5: the revoked copy lifted the block")]
+fn node_that_is_rebuilt_during_the_upgrade_ignores_a_revoked_copy() {
+    assert!(is_block_retained_after_upgrade(false), "bug 29.5: the revoked copy lifted the block");
+}
+
+/// With `has_migrated_start`, the node runs with its migrated store before it is emptied.
+fn is_block_retained_after_upgrade(has_migrated_start: bool) -> bool {
     let mut simulation = Simulation::start(Options::default());
     let [_, bob] =
         [(0, "alice"), (1, "bob")].map(|(node, name)| simulation.create_agent(node, name));
@@ -225,11 +243,11 @@ fn key_from_before_an_emergency_rotation_of_format_2_lifts_no_block() {
     simulation.stop_host(Host::Node(copy), StopKind::Kill);
 
     // The second start has no row of the migration, so it needs the new generation.
-    for backup in [backup, Backup::default()] {
+    has_migrated_start.then_some(backup).into_iter().chain([Backup::default()]).all(|backup| {
         simulation.restore_host(NODE, &backup);
         simulation.run_for(Duration::from_secs(30));
-        assert_eq!(list_rules(&mut simulation, 1), std::slice::from_ref(&rule));
-    }
+        list_rules(&mut simulation, 1) == std::slice::from_ref(&rule)
+    })
 }
 
 #[test]
@@ -248,4 +266,95 @@ fn node_without_a_secret_or_a_stored_key_replicates_its_rules() {
     simulation.run_for(Duration::from_secs(2));
     let command = ContactsCommand::ListAccessRules(Default::default());
     assert_eq!(simulation.call_node::<Page<AccessRule>>(node, command).items, [rule]);
+}
+
+/// With `is_group_outdated`, only the home hub stores the entries of the secret's replacement.
+fn is_block_retained_after_replacement(is_group_outdated: bool) -> bool {
+    let mut simulation = Simulation::start(Options::default());
+    let bob = simulation.create_agent(1, "bob");
+    let rule = AccessRule { agent: None, sender: None, access: Some(Access::Block) };
+    simulation.call_node::<AccessRule>(1, ContactsCommand::SetAccessRule(rule.clone()));
+    let backup = simulation.take_backup(NODE);
+    let [copy, restored] = [(); 2].map(|()| {
+        let node = simulation.clone_node(1, &backup, true);
+        simulation.node_config_mut(node).access_journal = Arc::new(MemoryJournal::default());
+        node
+    });
+    simulation.filter_frames(FrameAction::Drop, move |_, receiver, frame| {
+        is_group_outdated
+            && receiver != HUB
+            && receiver != NODE
+            && matches!(
+                frame,
+                Frame::Access(AccessFrame::Write { .. } | AccessFrame::ForwardedWrite { .. })
+            )
+    });
+    simulation.rotate_agent(&bob, RotateRequest::emergency(true));
+    simulation.run_for(Duration::from_secs(2));
+    simulation.stop_host(NODE, StopKind::Kill);
+    simulation.stop_host(HUB, StopKind::Kill);
+    simulation.clear_frame_filter();
+
+    simulation.start_host(Host::Node(copy));
+    let request = RotateAgentsRequest {
+        agents: Vec::new(),
+        all: true,
+        request: RotateRequest::emergency(false),
+    };
+    simulation.submit_command(copy, IdentityCommand::Rotate { request, wait: Duration::ZERO });
+    simulation.run_for(Duration::from_secs(30));
+    let removal = AccessRule { access: None, ..rule.clone() };
+    simulation.call_node::<AccessRule>(copy, ContactsCommand::SetAccessRule(removal));
+    simulation.run_for(Duration::from_secs(2));
+    simulation.stop_host(Host::Node(copy), StopKind::Kill);
+
+    for host in [Host::Node(restored), HUB] {
+        simulation.start_host(host);
+        simulation.run_for(Duration::from_secs(30));
+    }
+    list_rules(&mut simulation, restored) == [rule]
+}
+
+#[test]
+fn replaced_secret_lifts_no_block_in_a_failover() {
+    assert!(is_block_retained_after_replacement(false));
+}
+
+#[test]
+#[should_panic(expected = "bug 29.9: the replaced secret lifted the block")]
+fn replaced_secret_lifts_no_block_at_hubs_that_missed_the_replacement() {
+    assert!(
+        is_block_retained_after_replacement(true),
+        "bug 29.9: the replaced secret lifted the block"
+    );
+}
+
+#[test]
+fn read_of_an_unknown_member_continues_once_the_federation_has_it() {
+    let mut simulation = Simulation::start(Options { hub_count: 8, ..Options::default() });
+    simulation.create_agent(1, "bob");
+    let mut file = simulation.federation().file().clone();
+    let (member, list) = (simulation.hub_id(7), Digest::hash_bytes(b"list"));
+    let entry = file.hubs.iter().find(|entry| entry.id == member).unwrap().clone();
+    while file.hubs.iter().any(|entry| entry.id == member) {
+        let change = FederationChange::RemoveHubs(vec![entry.name.clone()]);
+        file = publish_change(&mut simulation, 1, &file, change);
+        simulation.run_for(Duration::from_secs(30));
+    }
+    let is_answered = Rc::new(Cell::new(false));
+    let has_page = is_answered.clone();
+    simulation.set_frame_filter(move |_, receiver, frame| {
+        if receiver == NODE && matches!(frame, Frame::Access(AccessFrame::MemberPage { list: id, .. }) if *id == list) {
+            has_page.set(true);
+        }
+        FrameAction::Deliver
+    });
+
+    // A node sends this if it has the next version before its primary.
+    simulation.inject_frame(NODE, HUB, AccessFrame::ReadMemberPage { member, list, after: None });
+    simulation.run_for(Duration::from_secs(1));
+    assert!(!is_answered.get());
+    publish_change(&mut simulation, 1, &file, FederationChange::AddHubs(vec![entry.into()]));
+    simulation.run_for(Duration::from_secs(30));
+    assert!(is_answered.get());
 }
