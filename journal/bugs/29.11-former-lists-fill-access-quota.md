@@ -27,6 +27,9 @@ still gets all rules from that list.
 `test_former_lists_leave_space_for_a_later_block` in `tests/regressions/test_access_key_changes.py`.
 `deletion_spares_a_later_revision_and_other_writers` in `crates/hub/src/access_lists.rs`.
 
+Expected to fail: `test_revoked_tokens_of_former_lists_leave_space_for_a_later_block` in
+`tests/regressions/test_access_list_faults.py`.
+
 ## Cost
 
 A node that is restored to a revoked key, with its secret off the host, withholds only the messages that its own and those 2,048 rules block.

@@ -28,6 +28,9 @@ that other calls could affect.
 `test_revoked_token_lifts_no_block_at_an_emptied_node` and `test_replaced_default_token_changes_no_rule_at_an_emptied_node` in
 `tests/regressions/test_access_key_changes.py`.
 
+Expected to fail: `test_replaced_default_token_changes_no_rule_at_an_emptied_node_without_hubs` in
+`tests/regressions/test_access_list_faults.py`.
+
 ## Cost
 
 The operator of such a node must run `agent recover --all --secret-file` before changing a contact or a rule.

@@ -1,6 +1,6 @@
 # 34.11 A node returns to an access list that it has revoked
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -19,14 +19,12 @@ to which the second returns, and a restored node stores no rule of a revoked lis
 
 ## Fix
 
-None was attempted. The node could ignore a supplied file whose list it has revoked, or change its key only to a secret that an
-agent or the journal names.
+A node with a valid list ignores a secret file that does not derive that list's key and leads to one of its former keys.
+
+Changing the key only to a secret that an agent or the journal names was rejected, since a rebuilt node has neither.
 
 ## Tests
 
-Expected to fail: `test_rule_survives_a_command_with_the_secret_files_backup` in `tests/regressions/test_runbook_faults.py`.
-
-## Remaining
-
-After commands with a secret file that has an unused secret and then with its earlier copy, a directory's restore undoes later
-`allow` rules.
+`test_rule_survives_a_secret_file_without_the_unused_secret` in `tests/regressions/test_access_list_faults.py`.
+`test_rule_survives_a_command_with_the_secret_files_backup` in `tests/regressions/test_runbook_faults.py` is the original case, whose
+command no longer leaves an unused secret.

@@ -26,6 +26,9 @@ it stores no rule, until each of them has answered or failed. It awaits no major
 
 `test_forced_move_of_a_restored_node_retains_its_access_list` in `tests/regressions/test_hub_removal.py`.
 
+Expected to fail: `test_forced_move_after_a_rollback_in_place_retains_the_access_list` in
+`tests/regressions/test_access_list_faults.py`.
+
 ## Cost
 
 A silent former cosigner delays a restored node's named tokens by 10 s.

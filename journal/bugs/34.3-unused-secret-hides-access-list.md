@@ -28,6 +28,9 @@ node would apply the rules of a thief with the replaced secret.
 
 `test_block_survives_a_replacement_that_reached_no_node` in `tests/regressions/test_runbook_faults.py`.
 
+Expected to fail: `test_block_survives_a_recovery_with_an_unused_secret` in
+`tests/regressions/test_access_list_faults.py`.
+
 ## Cost
 
 One more call.
@@ -35,3 +38,7 @@ One more call.
 ## Remaining
 
 If the node refuses a `--replace-secret --secret-file`, or stops between the command's two calls, a node that is emptied or restored and then recovered with that file can lack its blocks.
+If a running node has seen that file, a recovery with the file's earlier copy stores none of the rules, and only withholds the blocked senders' mail.
+
+There was no time to attempt a fix. A rebuilt node revokes the earlier secret's lists at its first link, and only its agents' logs later show that the
+newest secret is unused. It would have to read that secret's latest list then, before it offers any message.

@@ -1,6 +1,6 @@
 # 34.4 A token that 0.1 revoked works again after a directory's restore
 
-State: open
+State: partly fixed
 
 ## Found by
 
@@ -16,14 +16,20 @@ An independent model that tested the runbooks under faults.
 
 ## Fix
 
-None was attempted. The migration from store format 1 could add the digests of the valid tokens to the list, and a second
-migration could revoke the others.
+After a migration from store format 1, the node adds an inventory of its named tokens to the list (`contacts/token_inventory.rs`). It
+revokes each token that a later inventory has and the first lacks. A token of 0.3 has a `version` in its file, and is in no inventory.
 
 ## Tests
 
-Expected to fail: `test_token_that_was_revoked_before_the_upgrade_stays_revoked` in `tests/regressions/test_runbook_faults.py`. It
-needs a build of the earlier release.
+`test_token_that_was_revoked_before_the_upgrade_stays_revoked` in `tests/regressions/test_runbook_faults.py`. It needs a build of 0.1.
+
+## Cost
+
+If an older copy of a node's directory is upgraded first, the named tokens that 0.1 created after that copy are revoked, with a `restored` alert.
 
 ## Remaining
 
-A token that 0.1 revoked works again if a directory from before that revocation is restored, also after the upgrade.
+A default token that 0.1 replaced works again if a directory from before that is restored, and so does a revoked named token if the node had not been upgraded before the restore.
+
+No fix of the first case was attempted: `api.token` has no field that would tell an old token from one that the operator has just
+created. In the second, 0.1 recorded the revocation nowhere but in the lost directory.

@@ -17,7 +17,16 @@ A node's first start with 0.3 used a backup from before its last claim. A messag
 
 ## Fix
 
-None was attempted. The runbook could tell operators to start the upgraded node before any restore.
+None is possible without processing a message twice. Take two histories under 0.1, with the same backup. In both, a sender transmits a
+message through a tunnel, gets no receipt, and puts a copy into the mailbox after the node has been killed.
+
+1. The tunnel's frame was lost.
+2. The frame arrived and the handler ran. The receipt was lost.
+
+0.1 told no hub of a claim, and the restore erases the node's record. So the hubs, the sender and the restored node have the same state
+in both. Delivering the copy is right in the first history, and runs the handler again in the second.
+
+The upgrade's runbook says to start the upgraded node before any restore, which gives the session log its entry.
 
 ## Tests
 

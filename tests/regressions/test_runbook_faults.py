@@ -48,7 +48,7 @@ def test_block_survives_a_replacement_that_reached_no_node(cluster, has_failed_c
     assert_sender_is_blocked(node, peer, alice)
 
 
-@pytest.mark.parametrize("release", [None, mark_known_bug("34.4", "0.1")])
+@pytest.mark.parametrize("release", [None, "0.1"])
 def test_token_that_was_revoked_before_the_upgrade_stays_revoked(cluster, release):
     select_release(cluster, release)
     node, peer, *_ = start_pair(cluster)
@@ -105,7 +105,7 @@ def test_upgrade_from_0_2_completes_while_one_of_six_hubs_is_down(cluster, is_hu
     assert_promise(agent, hubs[0].call_api("/v1/status")["findings"][0]["message"])
 
 
-@pytest.mark.parametrize("has_failed_command", [False, mark_known_bug("34.11", True)])
+@pytest.mark.parametrize("has_failed_command", [False, True])
 def test_rule_survives_a_command_with_the_secret_files_backup(cluster, has_failed_command):
     node, peer, alice, bob = start_pair(cluster)
     remove_secret(cluster, node)

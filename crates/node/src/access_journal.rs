@@ -46,12 +46,25 @@ pub enum AccessChange {
     RotationBound(OwnerTag),
     /// Proves that a holder of a rotation secret has replaced it, which revokes all its generations.
     RevokedSecret(Digest),
+    /// A migration from store format 1 found `token_count` named tokens. The journal has no such entries.
+    TokenInventory {
+        created_at: u64,
+        token_count: u64,
+    },
+    /// One token of the [`Self::TokenInventory`] with the same `created_at`.
+    InventoryItem {
+        created_at: u64,
+        fingerprint: Digest,
+    },
 }
 
 pub trait AccessJournal: std::fmt::Debug + Send + Sync {
     /// Appends `entries` durably. Returns at least the entries that no earlier call has returned,
     /// other processes' too, and has by then deleted the tokens that those revoke.
     fn exchange_entries(&self, entries: &[AccessEntry]) -> io::Result<Vec<AccessEntry>>;
+
+    /// Returns the digests of the named tokens that a release before 0.3 created.
+    fn list_legacy_tokens(&self) -> io::Result<Vec<Digest>>;
 }
 
 /// A journal without files or tokens, for tests and simulation.
@@ -69,6 +82,10 @@ impl AccessJournal for MemoryJournal {
         let mut all_entries = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         all_entries.extend_from_slice(entries);
         Ok(all_entries.clone())
+    }
+
+    fn list_legacy_tokens(&self) -> io::Result<Vec<Digest>> {
+        Ok(Vec::new())
     }
 }
 
@@ -92,6 +109,10 @@ impl AccessJournal for FileJournal {
         delete_revoked_tokens(&tokens, &entries)?;
         *read_offset += byte_count;
         Ok(entries)
+    }
+
+    fn list_legacy_tokens(&self) -> io::Result<Vec<Digest>> {
+        Tokens::open(&self.secrets_directory).list_legacy_digests()
     }
 }
 

@@ -26,4 +26,5 @@ pub const MIGRATIONS: &[Migration] = &[
     inbox_migrations::KEY_RESULTS_BY_TASK,
     inbox_migrations::COPY_PRUNED_UNTIL,
     crate::contacts::MARK_INHERITED_LIST,
+    crate::contacts::REQUEST_TOKEN_INVENTORY,
 ];

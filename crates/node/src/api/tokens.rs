@@ -23,6 +23,7 @@ use crate::command::TokenCommand;
 
 const DEFAULT_TOKEN_FILE: &str = "api.token";
 const NAMED_TOKEN_DIRECTORY: &str = "tokens";
+const TOKEN_FILE_VERSION: u32 = 1;
 /// A revoked token's file is renamed to `DIGEST.revoked`, which needs no disk space, until the journal has
 /// the revocation.
 const REVOKED_SUFFIX: &str = ".revoked";
@@ -47,6 +48,8 @@ struct TokenFile {
     #[serde(flatten)]
     info: TokenInfo,
     digest: Digest,
+    /// Absent before release 0.3.
+    version: Option<u32>,
 }
 
 /// The token of one request or stream. Its file is read again only after a change.
@@ -115,6 +118,7 @@ impl Tokens {
             None => Some(TokenFile {
                 info: TokenInfo { name: None, agent: None },
                 digest: Digest::hash_bytes(self.read_default_token()?.as_bytes()),
+                version: None,
             }),
         };
         let digest = Digest::hash_bytes(token.text.as_bytes());
@@ -164,6 +168,7 @@ impl Tokens {
         let file = TokenFile {
             info: TokenInfo { name: Some(name), agent },
             digest: Digest::hash_bytes(token.as_bytes()),
+            version: Some(TOKEN_FILE_VERSION),
         };
         let contents = serde_json::to_string(&file).expect("TokenFile is serializable");
         files::create_private_directory(&self.secrets_directory.join(NAMED_TOKEN_DIRECTORY))?;
@@ -219,6 +224,13 @@ impl Tokens {
         }
         tokens.sort_by(|left, right| left.name.cmp(&right.name));
         Ok(tokens)
+    }
+
+    /// Returns the digests of the named tokens from before release 0.3. An unreadable file admits no token.
+    pub(crate) fn list_legacy_digests(&self) -> io::Result<Vec<Digest>> {
+        let paths = files::list_json_files(&self.secrets_directory.join(NAMED_TOKEN_DIRECTORY))?;
+        let tokens = paths.into_iter().filter_map(|path| read_token_file(&path).ok().flatten());
+        Ok(tokens.filter(|file| file.version.is_none()).map(|file| file.digest).collect())
     }
 
     fn mark_revoked(&self, path: &Path, digest: Digest) -> io::Result<()> {

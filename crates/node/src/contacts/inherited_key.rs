@@ -32,3 +32,7 @@ pub(super) fn is_key_inherited(store: &Store) -> bool {
     let rows = store.get(&KEY, &()).zip(store.get(&INHERITED_LIST, &()));
     rows.is_some_and(|(key, list)| key.derive_list_id() == list)
 }
+
+pub(super) fn clear_inherited_mark(store: &mut Store) {
+    store.delete(&INHERITED_LIST, &());
+}

@@ -8,6 +8,7 @@ mod group_reads;
 mod held_commands;
 mod inherited_key;
 mod replication;
+mod token_inventory;
 mod unverified_sends;
 
 use std::ops::Bound;
@@ -25,6 +26,7 @@ pub(crate) use self::inherited_key::MARK_INHERITED_LIST;
 pub(crate) use self::replication::{
     AccessReplication, build_unverified_token_error, check_token, explain_access_wait, is_restored,
 };
+pub(crate) use self::token_inventory::REQUEST_TOKEN_INVENTORY;
 pub(crate) use self::unverified_sends::record_unverified_send;
 use crate::command::ContactsCommand;
 use crate::identity::Identity;

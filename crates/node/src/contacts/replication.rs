@@ -24,7 +24,8 @@ use super::agent_list::{AgentList, derive_agent_key};
 use super::foreign_lists::ForeignLists;
 use super::group_reads::GroupReads;
 use super::held_commands::HeldCommands;
-use super::inherited_key::is_key_inherited;
+use super::inherited_key::{clear_inherited_mark, is_key_inherited};
+use super::token_inventory::TokenInventories;
 use super::unverified_sends;
 use crate::access_journal::{AccessChange, AccessEntry};
 use crate::command::{
@@ -87,6 +88,7 @@ pub(crate) struct AccessReplication {
     /// The result of [`is_key_inherited`].
     is_key_inherited: bool,
     agent_list: AgentList,
+    token_inventories: TokenInventories,
     /// Whether [`PENDING_KEYS`] has a row.
     has_pending_keys: bool,
     /// The stored [`AccessChange::KeyGeneration`] entries.
@@ -154,6 +156,8 @@ impl AccessReplication {
         replication
             .announcements
             .extend(rows.iter().map(|row| row.1.clone()).filter(is_announcement));
+        rows.iter().for_each(|row| replication.token_inventories.index_entry(&row.1));
+        let inventory = replication.token_inventories.load_tokens(context);
         replication.is_dirty = replication.key.is_some();
         if is_restored(&context.io.store) {
             replication.listed_hubs.extend(rows.iter().filter_map(|row| get_joined_hub(&row.1)));
@@ -174,7 +178,7 @@ impl AccessReplication {
                 access: Some(access),
             },
         });
-        let entries = journal.into_iter().chain(rules).collect();
+        let entries = journal.into_iter().chain(rules).chain(inventory).collect();
         replication.merge_entries(context, identity, entries);
         replication.next_exchange.entries = list_later_entries(context, &revisions);
         replication.next_exchange.entries.retain(is_journaled);
@@ -382,6 +386,10 @@ impl AccessReplication {
             context.raise_alert(AlertKind::Restored, None, description);
         }
         self.next_exchange.entries.extend(lost_entries);
+        let revocations = self.token_inventories.take_revocations();
+        if !revocations.is_empty() {
+            self.merge_hub_entries(context, identity, revocations);
+        }
     }
 
     /// Whether `call` waits for the hubs' revocations. The default token's messages and tasks do not,
@@ -483,7 +491,9 @@ impl AccessReplication {
         let is_awaiting_list = &mut context.access_rules.is_awaiting_list;
         *is_awaiting_list = self.has_pending_keys
             || self.agent_list.is_pending()
-            || (*is_awaiting_list && !self.group_reads.is_complete());
+            || (*is_awaiting_list
+                && (!self.group_reads.is_complete()
+                    || self.foreign_lists.find_awaited_cosigner().is_some()));
         self.finish_exchange(context, identity);
         self.advance_phase(context, links, identity);
         links.needs_all_members =
@@ -505,6 +515,11 @@ impl AccessReplication {
 
     pub fn next_timeout(&self) -> Option<Instant> {
         let deadline = match self.phase {
+            Phase::AwaitingMembers { .. }
+                if self.foreign_lists.find_awaited_cosigner().is_some() =>
+            {
+                None
+            }
             Phase::AwaitingMembers { deadline } | Phase::AwaitingStandbys { deadline } => {
                 Some(deadline)
             }
@@ -617,6 +632,8 @@ impl AccessReplication {
             self.phase = Phase::AwaitingMembers { deadline: now + timeout };
         }
         if let Phase::AwaitingMembers { deadline } = self.phase
+            // Until then, the node stores no rule of any hub.
+            && self.foreign_lists.find_awaited_cosigner().is_none()
             && (deadline <= now
 // In a failover the home hub is known to be silent, which must not delay a restart.
 || (!is_restored(&context.io.store) && links.get_acting_primary(identity.keys.secrets.default_hub()).is_some())
@@ -693,7 +710,15 @@ impl AccessReplication {
 
     fn update_key(&mut self, context: &mut Context, identity: &mut Identity) {
         let store = &mut context.io.store;
+        // Without a stored secret the key cannot change, so the list would stay untrusted.
+        if self.is_key_inherited
+            && identity.keys.secrets.select_secrets(None).is_ok_and(<[_]>::is_empty)
+        {
+            self.is_key_inherited = false;
+            clear_inherited_mark(store);
+        }
         let mut derived = derive_keys(store, &mut identity.keys, &self.announcements)
+            .filter(|derived| !self.is_from_outdated_file(store, derived))
             .or_else(|| self.load_pending_keys(store));
         if derived.is_none() && self.key.is_none() {
             derived = derive_agent_key(store).map(|current_key| DerivedKeys {
@@ -720,6 +745,18 @@ impl AccessReplication {
         self.set_key(context, identity, derived.current_key, derived.former_keys);
         new_entries.extend(self.merge_entries(context, identity, entries));
         self.next_exchange.entries.extend(new_entries);
+    }
+
+    /// Whether `derived` would replace a valid list, whose secret its file lacks, by a revoked one.
+    fn is_from_outdated_file(&self, store: &Store, derived: &DerivedKeys) -> bool {
+        let Some(list) = self.key.as_ref().map(AccessKey::derive_list_id) else { return false };
+        let has_list =
+            |keys: &[AccessKey], list| keys.iter().any(|key| key.derive_list_id() == list);
+        has_list(&self.former_keys, derived.current_key.derive_list_id())
+            && !has_list(&derived.former_keys, list)
+            && !self.has_pending_keys
+            && !self.is_list_revoked(store)
+            && !derived.entries.iter().any(|entry| entry.change == AccessChange::RevokedList(list))
     }
 
     /// Discards the keys if the list that they replace has a successor, which only the secret derives.
@@ -871,6 +908,7 @@ impl AccessReplication {
             if is_later {
                 context.io.store.put(&ENTRIES, &subject, entry);
                 apply_change(context, identity, entry);
+                self.token_inventories.index_entry(entry);
             }
             is_later
         });
@@ -938,9 +976,14 @@ fn get_joined_hub(entry: &AccessEntry) -> Option<HubId> {
     Some(hub)
 }
 
-/// The keyring has the invitations of the joined hubs.
+/// The keyring has the invitations of the joined hubs. An inventory must not outlast a downgrade.
 fn is_journaled(entry: &AccessEntry) -> bool {
-    get_joined_hub(entry).is_none()
+    !matches!(
+        entry.change,
+        AccessChange::JoinedHub(_)
+            | AccessChange::TokenInventory { .. }
+            | AccessChange::InventoryItem { .. }
+    )
 }
 
 fn is_announcement(entry: &AccessEntry) -> bool {
@@ -1014,6 +1057,10 @@ fn format_subject(change: &AccessChange) -> String {
         AccessChange::RevokedList(list) => format!("list {list}"),
         AccessChange::RevokedSecret(proof) => format!("secret {proof}"),
         AccessChange::RotationBound(owner_tag) => format!("bound {owner_tag}"),
+        AccessChange::TokenInventory { created_at, .. } => format!("inventory {created_at}"),
+        AccessChange::InventoryItem { created_at, fingerprint } => {
+            format!("inventory {created_at} {fingerprint}")
+        }
         AccessChange::KeyGeneration { generation, proof } => {
             format!("generation {generation} {proof}")
         }
