@@ -28,7 +28,8 @@ still gets all rules from that list.
 `deletion_spares_a_later_revision_and_other_writers` in `crates/hub/src/access_lists.rs`.
 
 Expected to fail: `test_revoked_tokens_of_former_lists_leave_space_for_a_later_block` in
-`tests/regressions/test_access_list_faults.py`.
+`tests/regressions/test_access_list_faults.py`. It runs only with `TEST_ACCESS_QUOTA=1`, so not in CI. It takes a minute with a release
+build. On an overloaded machine a debug node stalled for 41 s in it, and the rotation failed.
 
 ## Cost
 

@@ -1,6 +1,7 @@
 """Access lists under unused secrets, unreachable hubs and a full quota."""
 
 import json
+import os
 import shutil
 import time
 
@@ -65,6 +66,7 @@ def test_block_survives_a_recovery_with_an_unused_secret(cluster):
 
 
 @pytest.mark.known_bug("29.11")
+@pytest.mark.skipif("TEST_ACCESS_QUOTA" not in os.environ, reason="TEST_ACCESS_QUOTA is not set")
 def test_revoked_tokens_of_former_lists_leave_space_for_a_later_block(cluster):
     hubs = cluster.start_hubs(2)
     node, peer = cluster.start_node("node", hubs[0]), cluster.start_node("peer", hubs[1])
