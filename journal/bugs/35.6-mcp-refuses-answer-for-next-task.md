@@ -1,6 +1,6 @@
 # 35.6 The MCP server refuses an answer for an open task as `task_ended`
 
-State: fixed
+State: partly fixed
 
 ## Found by
 
@@ -18,7 +18,8 @@ for a request, which a requester never reads.
 
 ## Fix
 
-A requester's server forgets the request of a task once it reads a message with that task's id and a later deadline.
+A requester's server forgets the request of a task once the model has read that task's end, and then a message with its id and a later deadline.
+The first version did not require the end, and caused bug 42.3.
 
 ## Tests
 
@@ -28,3 +29,9 @@ In `tests/regressions/test_task_identity.py`:
 ## Cost
 
 None.
+
+## Remaining
+
+If a model has not read the end of a task, its answer in another process's next task with that idempotency key fails as `task_ended` unless it passes `request_send_id`.
+
+The model may still mean the first task, and an answer that reaches the wrong one is worse. The test's case with `reads_result=False` is the expected failure.

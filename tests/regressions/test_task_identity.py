@@ -101,8 +101,11 @@ def test_restore_gives_a_task_no_result_of_an_earlier_one(cluster, second_key, i
     assert_promise("result" not in task, task)
 
 
-@pytest.mark.parametrize("second_key", ["job", "other"])
-def test_model_answers_the_question_of_the_next_task(cluster, second_key):
+@pytest.mark.parametrize(
+    ("second_key", "reads_result"),
+    [("job", True), ("other", True), pytest.param("job", False, marks=pytest.mark.known_bug("35.6"))],
+)
+def test_model_answers_the_question_of_the_next_task(cluster, second_key, reads_result):
     node, peer, address = start_pair(cluster, clock_offset_file="clock-offset")
     server = Server(spawn_command(node, "mcp", "alice"))
 
@@ -115,8 +118,11 @@ def test_model_answers_the_question_of_the_next_task(cluster, second_key):
         return server.call_tool("update_task", task_id=task["id"], **arguments)
 
     peer.update_task("bob", answer_new_task("job"), "result", state="completed")
-    [result] = server.call_tool("read_inbox", wait_seconds=30)["messages"]
-    server.call_tool("acknowledge_messages", handles=[result["handle"]])
+    if reads_result:
+        [result] = server.call_tool("read_inbox", wait_seconds=30)["messages"]
+        server.call_tool("acknowledge_messages", handles=[result["handle"]])
+    else:
+        assert node.receive_texts(60_000) == ["result"]
     advance_clocks(cluster, 3600)
     response = answer_new_task(second_key)
     assert_promise("error" not in response, response)

@@ -36,11 +36,14 @@ impl KnownRequests {
         let (mut requests, send_id, deadline) =
             (self.lock_requests(), message.send_id, task.deadline);
         if task.state != Some(TaskState::Submitted) {
-            // Another process of the requester has opened a later task with this id.
             if task.role == TaskRole::Requester
-                && requests.get(&task.id).is_some_and(|known| known.deadline < deadline)
+                && let Some(mut known) = requests.remove(&task.id)
+                // Otherwise the model has read the task's end, and now a message of a later task.
+                && (!known.has_ended || deadline <= known.deadline)
             {
-                requests.remove(&task.id);
+                known.has_ended |=
+                    deadline == known.deadline && task.state.is_some_and(TaskState::is_terminal);
+                requests.insert(task.id, known);
             }
             return;
         }
