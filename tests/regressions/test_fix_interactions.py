@@ -86,7 +86,7 @@ def test_upgraded_node_without_its_secret_regains_its_rules(
     assert_access_applies(node, peer, peer.send_message("bob", alice, "text"), access)
 
 
-@pytest.mark.parametrize("second_key", ["other", mark_known_bug("42.3", "job")])
+@pytest.mark.parametrize("second_key", ["other", "job"])
 def test_answer_for_an_ended_task_does_not_reach_the_next(cluster, second_key):
     node, peer, address = test_client_commands.start_pair(cluster, clock_offset_file="clock-offset")
     server = Server(spawn_command(node, "mcp", "alice"))
