@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::consumer::SettlementGuard;
 use crate::router::Router;
-use crate::task::Origin;
+use crate::task::{Origin, WeakTask};
 use crate::tracker::Subject;
 use crate::types::*;
 use crate::{Agent, Consumer, ConsumerOptions, Delivery, Error, Result, Task};
@@ -49,6 +49,8 @@ struct Dispatcher {
     /// The node's limit does not count a handler whose claim it has lost, as in a restore.
     waiting: VecDeque<(Delivery, Option<Task>)>,
     tasks: HashMap<TaskId, Task>,
+    /// The redelivered tasks whose handlers have detached them.
+    detached_tasks: HashMap<TaskId, WeakTask>,
     released_task_ids: HashSet<TaskId>,
     is_stopping: bool,
 }
@@ -117,6 +119,7 @@ impl ServerBuilder {
             handlers: JoinSet::new(),
             waiting: VecDeque::new(),
             tasks: HashMap::new(),
+            detached_tasks: HashMap::new(),
             released_task_ids: HashSet::new(),
             is_stopping: false,
         };
@@ -225,6 +228,7 @@ impl Dispatcher {
                 self.settle_input(&earlier, Settlement::Acknowledge);
             }
             self.router.remove_routes(id);
+            self.detached_tasks.remove(&id);
             let ServerBuilder { agent, options, .. } = &*self.builder;
             agent.forget_ending(Subject::Task(id));
             let origin = Origin::Worker {
@@ -250,6 +254,9 @@ impl Dispatcher {
         } else if self.router.has_route(id) {
             // A detached handle has outlived its handler.
             self.router.route_input(id, delivery);
+            if let Some(task) = self.detached_tasks.get(&id).and_then(WeakTask::upgrade) {
+                self.settle_skipped_answers(&task);
+            }
             self.router.settle_task(id, Settlement::Acknowledge, |_| true);
         } else if is_input(&delivery.message) {
             // Input for a handler that no longer runs is rejected, which fails an open task.
@@ -288,6 +295,12 @@ impl Dispatcher {
         }
     }
 
+    fn settle_skipped_answers(&self, task: &Task) {
+        self.router.settle_task(task.id(), Settlement::Skip, |message| {
+            is_input(message) && task.is_skipped_answer(message)
+        });
+    }
+
     /// `settlement` is that of the task's request.
     fn settle_input(&mut self, task: &Task, settlement: Settlement) {
         self.tasks.remove(&task.id());
@@ -295,6 +308,12 @@ impl Dispatcher {
             self.released_task_ids.insert(task.id());
         } else {
             task.acknowledge_retained_input();
+            if let Some(weak_task) = task.downgrade_if_redelivered().filter(|_| task.is_detached())
+            {
+                self.detached_tasks.retain(|_, task| task.upgrade().is_some());
+                self.detached_tasks.insert(task.id(), weak_task);
+                self.settle_skipped_answers(task);
+            }
             let is_consumed = |message: &ReceivedMessage| task.is_detached() || !is_input(message);
             self.router.settle_task(task.id(), Settlement::Acknowledge, is_consumed);
         }

@@ -2,7 +2,7 @@
 
 use std::collections::{HashSet, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use tokio::sync::watch;
@@ -25,6 +25,15 @@ const MAX_DEFERRED_COUNT: usize = 64;
 /// The requester's or the worker's handle of a task. Clones share the received updates.
 #[derive(Clone)]
 pub struct Task(Arc<Shared>);
+
+/// Refers to a handle without keeping its route open.
+pub(crate) struct WeakTask(Weak<Shared>);
+
+impl WeakTask {
+    pub fn upgrade(&self) -> Option<Task> {
+        self.0.upgrade().map(Task)
+    }
+}
 
 /// How a handle was created.
 pub(crate) enum Origin {
@@ -79,6 +88,8 @@ struct Questions {
     /// The length of `asked_ids` when this side last read an answer.
     answered_count: usize,
     answered_ids: HashSet<MessageId>,
+    /// The answers to earlier attempts that a read has skipped.
+    skipped_ids: HashSet<MessageId>,
     /// Whether the last answer that arrived was to an earlier attempt or an answered question.
     has_skipped_answer: bool,
     /// The input that followed a skipped answer. It waits while this attempt awaits an answer.
@@ -257,6 +268,33 @@ impl Task {
         lock_mutex(&self.0.detachment).is_some()
     }
 
+    /// Returns `None` for a first attempt, which skips no answer.
+    pub(crate) fn downgrade_if_redelivered(&self) -> Option<WeakTask> {
+        self.is_redelivered().then(|| WeakTask(Arc::downgrade(&self.0)))
+    }
+
+    /// Whether a read has skipped `message`, or every later read would.
+    pub(crate) fn is_skipped_answer(&self, message: &ReceivedMessage) -> bool {
+        let knows_asked_ids = self.0.unconfirmed_questions.is_closed();
+        let questions = lock_mutex(&self.0.questions);
+        questions.skipped_ids.contains(&message.id)
+            || (knows_asked_ids && self.answers_earlier_attempt(&questions.asked_ids, message))
+    }
+
+    fn is_redelivered(&self) -> bool {
+        matches!(self.0.origin, Origin::Worker { is_redelivered: true, .. })
+    }
+
+    fn answers_earlier_attempt(
+        &self,
+        asked_ids: &HashSet<MessageId>,
+        message: &ReceivedMessage,
+    ) -> bool {
+        self.is_redelivered()
+            && !asked_ids.is_empty()
+            && message.reply_to.is_some_and(|id| !asked_ids.contains(&id))
+    }
+
     pub(crate) fn acknowledge_retained_input(&self) {
         let ids = std::mem::take(&mut lock_mutex(&self.0.questions).retained_ids);
         self.0
@@ -364,9 +402,7 @@ impl Task {
             route.keep_claim(message, Settlement::Evict);
             return true;
         }
-        let is_accepted = !matches!(self.0.origin, Origin::Worker { is_redelivered: true, .. })
-            || asked_ids.is_empty()
-            || message.reply_to.is_none_or(|id| asked_ids.contains(&id));
+        let is_accepted = !self.answers_earlier_attempt(asked_ids, message);
         let is_repeated_answer = questions.is_awaiting_answer()
             && message.reply_to.is_some_and(|id| questions.answered_ids.contains(&id));
         questions.has_skipped_answer |= is_repeated_answer;
@@ -392,6 +428,7 @@ impl Task {
         if is_accepted {
             self.0.router.acknowledge_message(self.0.id, message.id);
         } else {
+            questions.skipped_ids.insert(message.id);
             route.keep_claim(message, Settlement::Reject);
         }
         is_accepted

@@ -57,6 +57,8 @@ pub enum FailureReason {
     PayloadDamaged,
     /// An A2A call went to an agent that has served only plain tasks, or the reverse.
     NoConsumer,
+    /// The message answers a question of an earlier attempt of its task. The task continues.
+    Skipped,
 }
 
 impl FailureReason {

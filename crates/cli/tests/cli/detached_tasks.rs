@@ -2,16 +2,27 @@
 
 use serde_json::json;
 use zoweave_client::ConsumerOptions;
-use zoweave_client::types::{OpenTaskRequest, Payload, TaskState, UpdateTaskRequest};
+use zoweave_client::types::{
+    FailureReason, OpenTaskRequest, Payload, TaskState, UpdateTaskRequest,
+};
 
 use crate::support::{TestFederation, run_with_timeout};
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "bug 11.1: the skipped answer is delivered")]
 async fn detaching_handler_acknowledges_no_skipped_answer() {
+    assert_stale_answer_fails(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn detached_handle_acknowledges_no_skipped_answer() {
+    assert_stale_answer_fails(false).await;
+}
+
+async fn assert_stale_answer_fails(reads_in_handler: bool) {
     let (_federation, alice, bob) = TestFederation::start_with_agents(2).await;
     let request = OpenTaskRequest::new(bob.address().clone(), "job");
-    let id = run_with_timeout(alice.submit_task(request)).await.unwrap().task.id;
+    let opened = run_with_timeout(alice.submit_task(request)).await.unwrap();
+    let id = opened.task.id;
     let create_update =
         |state, text: &str| UpdateTaskRequest { state, payload: text.into(), ..Default::default() };
 
@@ -25,14 +36,25 @@ async fn detaching_handler_acknowledges_no_skipped_answer() {
     run_with_timeout(task.receive_update()).await.unwrap();
 
     let options = ConsumerOptions { redeliver: true, ..ConsumerOptions::default() };
-    let server = bob.build_server().with_options(options).on_task(|_, task| async move {
-        task.send_update(Some(TaskState::InputRequired), "second question".into()).await?;
-        task.receive_update().await?;
-        task.detach();
-        Ok(Payload::default())
+    let (handle_sender, mut handles) = tokio::sync::mpsc::unbounded_channel();
+    let server = bob.build_server().with_options(options).on_task(move |_, task| {
+        let handle_sender = handle_sender.clone();
+        async move {
+            task.send_update(Some(TaskState::InputRequired), "second question".into()).await?;
+            if reads_in_handler {
+                task.receive_update().await?;
+            }
+            task.detach();
+            assert!(handle_sender.send(task).is_ok());
+            Ok(Payload::default())
+        }
     });
     let _server = server.start();
     let second_question = run_with_timeout(task.receive_update()).await.unwrap().unwrap();
+    if !reads_in_handler {
+        // The request is acknowledged when its handler has returned.
+        run_with_timeout(alice.wait_for_outcome(opened.message.id)).await.unwrap();
+    }
     let mut answer_ids = Vec::new();
     for reply_to in [question_id, second_question.id] {
         let answer =
@@ -41,5 +63,18 @@ async fn detaching_handler_acknowledges_no_skipped_answer() {
     }
 
     let outcome = run_with_timeout(alice.wait_for_outcome(answer_ids[0])).await;
-    assert!(outcome.is_err(), "bug 11.1: the skipped answer is delivered");
+    assert!(
+        matches!(&outcome, Err(zoweave_client::Error::Failed(failure)) if failure.reason == FailureReason::Skipped),
+        "the skipped answer ended as {outcome:?}"
+    );
+    run_with_timeout(alice.wait_for_outcome(answer_ids[1])).await.unwrap();
+
+    // The failure has ended the task at neither node.
+    let handle = run_with_timeout(handles.recv()).await.unwrap();
+    if !reads_in_handler {
+        let answer = run_with_timeout(handle.receive_update()).await.unwrap().unwrap();
+        assert_eq!(answer.id, answer_ids[1]);
+    }
+    handle.send_update(Some(TaskState::Completed), "result".into()).await.unwrap();
+    run_with_timeout(task.wait_for_result()).await.unwrap();
 }

@@ -235,6 +235,9 @@ pub enum Settlement {
     /// As `acknowledge`, for a task's update that a process which continues the task would still need.
     /// The task counts it in `evicted_count`, and its request is no longer redelivered.
     Evict,
+    /// The task's input answers a question of an earlier attempt. The sender's outcome is
+    /// `failed: skipped`, and the task continues. For any other message it equals `reject`.
+    Skip,
 }
 
 /// Ends claims. The call can be repeated. The response has one status per message.

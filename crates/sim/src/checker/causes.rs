@@ -207,7 +207,7 @@ impl CauseCheck {
                 .messages
                 .list_related_messages(message)
                 .any(|related| self.canceled_messages.contains(&(related.sender.id, related.id))),
-            HandlerError | TooLarge | NoConsumer | PayloadDamaged => false,
+            HandlerError | TooLarge | NoConsumer | PayloadDamaged | Skipped => false,
             // Hubs refuse the expiry of a clock that is this far ahead.
             Restored if message.task.is_none() => model.apply_exemption(
                 Exemption::ClockError,

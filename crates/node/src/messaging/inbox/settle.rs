@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use zoweave_client::types::limits::MAX_REDELIVER_DELAY_MS;
-use zoweave_client::types::{SettleRequest, SettleStatus, Settlement};
+use zoweave_client::types::{SettleRequest, SettleStatus, Settlement, TaskRole};
 use zoweave_protocol::collections::{Cache, HashMap};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::{AgentId, FailureReason, Name, SendId, StateVersion};
@@ -311,6 +311,8 @@ impl Inbox {
                 && services.tasks.get_open_role((key.agent, task.id)).is_some()
                 && has_refused_failure(services.store(), (key.agent, task.id))
         });
+        let is_input = (message.task_context)
+            .is_some_and(|task| task.role == TaskRole::Worker && task.state.is_none());
         match settlement {
             Settlement::Acknowledge | Settlement::Evict if has_failed => {
                 self.move_to_dead_letters(services, key, message, FailureReason::Rejected)
@@ -323,7 +325,10 @@ impl Inbox {
             Settlement::Release => {
                 self.return_to_stream(services, key, &mut message, State::Queued)
             }
-            Settlement::Reject => {
+            Settlement::Skip if is_input => {
+                self.fail_message(services, key, message, FailureReason::Skipped)
+            }
+            Settlement::Reject | Settlement::Skip => {
                 self.move_to_dead_letters(services, key, message, FailureReason::Rejected)
             }
         }
@@ -345,7 +350,10 @@ fn repeat_settlement(
     queue_outcome(services, key, finished);
     match (settlement, finished.result.map_err(|failure| failure.reason)) {
         (Settlement::Acknowledge | Settlement::Evict, Ok(()))
-        | (Settlement::Reject, Err(FailureReason::Rejected)) => SettleStatus::Confirmed,
+        | (Settlement::Skip, Err(FailureReason::Skipped))
+        | (Settlement::Reject | Settlement::Skip, Err(FailureReason::Rejected)) => {
+            SettleStatus::Confirmed
+        }
         _ => SettleStatus::NotClaimed,
     }
 }

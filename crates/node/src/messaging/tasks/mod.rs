@@ -123,6 +123,9 @@ fn may_set_state(role: TaskRole, state: Option<TaskState>) -> bool {
 /// Returns whether the failure of a message from the side with `sender_role` ends its task.
 fn is_fatal(sender_role: TaskRole, reason: FailureReason) -> bool {
     use FailureReason::{Expired, OutcomeUnknown, PayloadDamaged, Rejected, TooManyAttempts};
+    if reason == FailureReason::Skipped {
+        return false;
+    }
     // A worker's update takes effect without a consumer, so nothing depends on what that does.
     sender_role == TaskRole::Requester
         || !matches!(reason, Expired | OutcomeUnknown | PayloadDamaged | Rejected | TooManyAttempts)
