@@ -37,7 +37,7 @@ pub use migrations::MIGRATIONS;
 pub use sessions::SessionLimits;
 pub use store_owner::read_store_owner;
 pub use views::{ViewStatus, read_rollback_counter};
-pub use witness::{GroupStatus, WitnessStatus};
+pub use witness::{GroupStatus, WitnessStatus, has_stored_registration};
 
 use context::Context;
 use event::Event;

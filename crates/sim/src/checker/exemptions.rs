@@ -46,6 +46,8 @@ pub enum Exemption {
     ForkAfterLostKeyEvent,
     /// Bug 4.10: a recipient is unknown after an unreported restore of its group.
     AgentLostByAllSigners,
+    /// Restores have erased an agent from its node and from every hub, so it is created again.
+    AgentLostByAllStores,
     /// A retired recipient is unknown once its hub has left the federation.
     RemovedHomeOfRetiredAgent,
     /// No hub has reported a fork that was submitted under faults, so it is submitted again.

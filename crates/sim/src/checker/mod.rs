@@ -22,12 +22,14 @@ mod view_invariants;
 
 use std::fmt;
 
+use zoweave_hub::has_stored_registration;
+use zoweave_node::read_stored_keys;
 use zoweave_protocol::{AgentId, Federation, Instant, Settings};
 
 pub use self::exemptions::{Exemption, ExemptionCounts};
 pub(crate) use self::model::Model;
-use crate::Simulation;
 use crate::history::Record;
+use crate::{Agent, Host, Observation, Simulation};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Property {
@@ -120,6 +122,27 @@ impl Simulation {
         let model = self.build_model();
         model.list_home_hubs(agent).any(|home| model.may_report_group_restore(home))
             && (model.has_diverged_since(agent, 0) || model.may_be_forked(agent))
+    }
+
+    /// Whether restores explain that the node of `agent` and its group have both lost it, and none of
+    /// the disks of that node and of `hubs` has it. Only the operator then knows its name.
+    pub fn is_agent_erased(&mut self, agent: &Agent, hubs: &[usize]) -> bool {
+        let node = Host::Node(agent.node);
+        let creation_index = self.history().observations().position(|observation| {
+            matches!(observation, Observation::AgentCreated { agent: created } if created.id == agent.id)
+        });
+        let has_older_backup = self.history().observations().any(|observation| {
+            matches!(observation, Observation::Restored { host, backup }
+                if *host == node && Some(backup.history_length) <= creation_index)
+        });
+        if !has_older_backup || !self.build_model().is_unprotected_since(agent.id, 0) {
+            return false;
+        }
+        let mut open_store = |host| self.take_backup(host).snapshot.open_store();
+        read_stored_keys(&open_store(node)).iter().all(|keys| keys.key_state.agent != agent.id)
+            && !hubs
+                .iter()
+                .any(|&hub| has_stored_registration(&open_store(Host::Hub(hub)), agent.id))
     }
 
     pub(crate) fn build_model(&self) -> Model<'_> {

@@ -189,10 +189,20 @@ impl Driver {
         Ok(())
     }
 
-    /// Does what an operator must do, which is to end a conflict, and to bound the lost rotations.
+    /// Does what an operator must do, which is to end a conflict, to bound the lost rotations, and to
+    /// create an erased agent again.
     fn check_agents(&mut self) -> Result<(), String> {
         for agent in self.agents.clone() {
-            let wait_reason = self.find_agent_info(&agent).and_then(|info| info.wait_reason);
+            let Some(AgentInfo { id, wait_reason, .. }) = self.find_agent_info(&agent) else {
+                self.recreate_erased_agent(&agent);
+                continue;
+            };
+            ensure!(
+                id == agent.id,
+                "{} has the identifier {id} instead of {}",
+                agent.name,
+                agent.id
+            );
             if wait_reason.is_some_and(|reason| reason.contains("--lost-rotations")) {
                 self.recover_lost_rotations(&agent)?;
             }
@@ -217,6 +227,19 @@ impl Driver {
             );
         }
         Ok(())
+    }
+
+    /// Omits an agent that may have lost a key event, since it would get its first key again (bug 4.4).
+    fn recreate_erased_agent(&mut self, agent: &Agent) {
+        let hubs = self.list_member_hubs();
+        if !self.is_frozen(agent)
+            && self.simulation.is_agent_erased(agent, &hubs)
+            && !self.simulation.build_model().may_have_lost_key_event(agent.id)
+        {
+            self.count_exemption(Exemption::AgentLostByAllStores);
+            let (names, wait) = (vec![agent.name.clone()], Duration::ZERO);
+            self.simulation.submit_command(agent.node, IdentityCommand::Create { names, wait });
+        }
     }
 
     fn recover_lost_rotations(&mut self, agent: &Agent) -> Result<(), String> {

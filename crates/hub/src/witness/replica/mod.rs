@@ -39,7 +39,9 @@ pub use self::migrations::{
     ENTRY_MIGRATION, GROUP_COUNTER_MIGRATION, GROUP_MIGRATION, SIGNED_COUNTER_MIGRATION,
 };
 pub(super) use self::notices::NoticeKey;
-pub use self::registrations::{REGISTRATION_MIGRATION, read_registrations};
+pub use self::registrations::{
+    REGISTRATION_MIGRATION, has_stored_registration, read_registrations,
+};
 pub(super) use self::updates::UpdateBatch;
 use super::LogSource;
 use crate::relay::Quotas;

@@ -63,6 +63,12 @@ pub fn read_registrations(
     (RegistrationPage { agents, next }, read_count)
 }
 
+/// Returns whether any group in `store` has a registration of `agent`. It reads all entries.
+pub fn has_stored_registration(store: &Store, agent: AgentId) -> bool {
+    let entries = store.scan(&ENTRIES, .., usize::MAX);
+    entries.iter().any(|((_, id), entry)| *id == agent && entry.record.registration.is_some())
+}
+
 impl Replica {
     /// `entry` had `old_tag` before its record changed.
     pub(super) fn index_registration(

@@ -373,6 +373,36 @@ fn creating_the_only_agent_of_a_forgotten_node_revives_no_key() {
 }
 
 #[test]
+fn node_and_checker_agree_on_the_restores_that_erase_an_agent() {
+    let cases: [(usize, &[usize], bool, bool); _] = [
+        (2, &[0, 1], true, true),
+        (3, &[0, 1, 2], true, true),
+        (2, &[0, 1], false, false),
+        (2, &[0], true, false),
+        (6, &[0, 1, 2, 3, 4], true, false),
+    ];
+    for case @ (hub_count, hubs, is_node_emptied, is_erased) in cases {
+        let (mut simulation, alice, _) = start_with_stopped_owner(hub_count);
+        if is_node_emptied {
+            simulation.restore_disk(NODE, &Backup::default());
+        }
+        let backups = Vec::from_iter(hubs.iter().map(|&hub| (Host::Hub(hub), Backup::default())));
+        restore_together(&mut simulation, &backups);
+        let all_hubs = Vec::from_iter(0..hub_count);
+        assert_eq!(simulation.is_agent_erased(&alice, &all_hubs), is_erased, "{case:?}");
+        simulation.start_host(NODE);
+        simulation.run_for(2 * WAIT);
+        let command = IdentityCommand::Get { agent: alice.name.clone() };
+        let is_known = matches!(simulation.call_node(0, command), zoweave_node::Reply::Agent(_));
+        assert_eq!(is_known, !is_erased, "{case:?}");
+        if is_erased {
+            assert_eq!(simulation.create_agent(0, "alice").id, alice.id);
+            simulation.wait_for_state(&alice, AgentState::Attached);
+        }
+    }
+}
+
+#[test]
 fn creating_a_forgotten_agent_again_revives_no_key() {
     let (mut simulation, alice, node_backup) = start_with_stopped_owner(2);
     let backups = take_backups(&mut simulation, &[0, 1], true);
