@@ -52,7 +52,10 @@ accepts it after those of the home hub and `r` cosigners. No other check excuses
 
 ## Remaining
 
-A revoked key may get a notice if restored or absent hubs lack two successive changes of its group, and the rotation's other holders are away. That follows from reading, since
-each quorum above covers one change. It was not reproduced, has no test, and there was no time for an attempt.
+A revoked key gets a notice if the home hub and two of four cosigners miss two changes of the group, a third cosigner is restored, and the fourth is away
+(`rotation_survives_one_restore_after_a_change_that_skipped_the_group_checks`, expected to fail). Each quorum above covers only one change. There was no time for an attempt.
+
+That case needs `--skip-group-checks`: `federation publish` refuses the second change (`second_change_needs_a_majority_of_the_group_after_the_first`).
+By reading, that majority includes the home hub or `t` of the original cosigners, so the default checks should suffice. A test of restores after two permitted changes was not finished.
 
 A rotation whose command has timed out can still be lost with its holders, as in [4.8](4.8-shown-rotation-lost.md).

@@ -35,7 +35,7 @@ pub fn publish_change(
     file
 }
 
-fn fetch_report(simulation: &mut Simulation, hub: usize) -> FederationReport {
+pub fn fetch_report(simulation: &mut Simulation, hub: usize) -> FederationReport {
     let link = simulation.connect(hub, None);
     simulation.send_frame(link, FederationFrame::RequestReport);
     let report = simulation.wait_for_frame(link, |frame| match frame {

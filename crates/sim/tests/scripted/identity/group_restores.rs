@@ -1,12 +1,12 @@
 //! Restores of so many members of a group that all holders of a rotation may have lost it.
 
-use zoweave_protocol::federation::FederationChange;
+use zoweave_protocol::federation::{FederationChange, Reports, UnsafeStep, list_unsafe_steps};
 use zoweave_protocol::wire::group::{GroupBody, GroupReply};
 use zoweave_protocol::wire::lookup::{AnswerStatus, Query, QueryMode};
 use zoweave_protocol::wire::{BroadcastFrame, GroupFrame, LookupFrame};
 
 use super::*;
-use crate::federation_changes::publish_change;
+use crate::federation_changes::{fetch_report, publish_change};
 
 const EMERGENCY: RotateRequest = RotateRequest { emergency: true, replace_secret: Some(false) };
 
@@ -513,6 +513,79 @@ fn rotation_under_a_version_that_the_home_hub_missed_survives_one_restore() {
     list_hubs(&[0, 4]).into_iter().for_each(|hub| simulation.start_host(hub));
     simulation.run_for(simulation.settings().notice_ttl);
     assert_ne!(get_noticed_number(&mut simulation, &alice), Some(0));
+}
+
+/// Removes the last two hubs from all groups, in versions that reach only `present_hubs`. Returns
+/// what `federation publish` would refuse for the group of hub 0.
+fn remove_two_cosigners(simulation: &mut Simulation, present_hubs: &[usize]) -> Vec<UnsafeStep> {
+    let hub_count = simulation.hub_count();
+    let absent_hubs = Vec::from_iter((0..hub_count).filter(|hub| !present_hubs.contains(hub)));
+    simulation.stop_host(Host::Node(1), StopKind::Graceful);
+    let present_hosts = [list_hubs(present_hubs), vec![NODE]].concat();
+    simulation.partition_hosts(&present_hosts, &list_hubs(&absent_hubs));
+    let (mut current, mut steps) = (simulation.federation().clone(), Vec::new());
+    // A hub leaves the federation one version after its groups. Until then it would replace the next one.
+    for removed_hub in [hub_count - 1, hub_count - 1, hub_count - 2] {
+        let mut reports = Reports::new();
+        for &hub in present_hubs {
+            reports.insert(simulation.hub_id(hub), fetch_report(simulation, hub));
+        }
+        let removal = FederationChange::RemoveHubs(vec![format!("hub{removed_hub}")]);
+        let file = publish_change(simulation, 1, current.file(), removal);
+        let next = current.verify_successor(file).unwrap();
+        steps.extend(list_unsafe_steps(&current, &next, &reports));
+        current = next;
+        simulation.run_for(2 * WAIT);
+    }
+    assert_eq!(current.hubs()[0].cosigners.len(), hub_count - 3);
+    steps.retain(|step| matches!(step, UnsafeStep::NotSettled { hub, .. } if hub == "hub0"));
+    steps
+}
+
+/// Rotates `agent`, stops `present_hubs`, and starts only those in `backups` again. Returns whether any
+/// hub has a notice for the revoked key once the earlier ones have expired.
+fn has_revoked_notice_after_restore(
+    simulation: &mut Simulation,
+    agent: &Agent,
+    present_hubs: &[usize],
+    backups: &[(Host, Backup)],
+) -> bool {
+    rotate_and_stop(simulation, agent, 1);
+    for hub in list_hubs(present_hubs) {
+        simulation.hosts().for_each(|peer| simulation.cut_links(hub, peer));
+        simulation.stop_host(hub, StopKind::Kill);
+    }
+    restore_together(simulation, backups);
+    simulation.run_for(simulation.settings().notice_ttl);
+    let is_restored = |hub| backups.iter().any(|(host, _)| *host == Host::Hub(hub));
+    (0..simulation.hub_count()).filter(|hub| !present_hubs.contains(hub) || is_restored(*hub)).any(
+        |hub| {
+            matches!(simulation.query_member(hub, 0, agent.id).status,
+            AnswerStatus::Noticed(notice) if notice.tip.sequence_number == 0)
+        },
+    )
+}
+
+#[test]
+fn second_change_needs_a_majority_of_the_group_after_the_first() {
+    for case @ (hub_count, present_hubs) in
+        [(4, &[1][..]), (5, &[1, 2]), (5, &[0, 1]), (6, &[1, 2])]
+    {
+        let (mut simulation, _, _) = start_with_stopped_owner(hub_count);
+        assert!(!remove_two_cosigners(&mut simulation, present_hubs).is_empty(), "{case:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 4.6: the revoked key has a notice")]
+fn rotation_survives_one_restore_after_a_change_that_skipped_the_group_checks() {
+    let (mut simulation, alice, _) = start_with_stopped_owner(5);
+    let backups = take_backups(&mut simulation, &[1], true);
+    assert!(!remove_two_cosigners(&mut simulation, &[1, 2]).is_empty());
+    assert!(
+        !has_revoked_notice_after_restore(&mut simulation, &alice, &[1, 2], &backups),
+        "bug 4.6: the revoked key has a notice"
+    );
 }
 
 #[test]
