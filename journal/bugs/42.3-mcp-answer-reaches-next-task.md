@@ -1,6 +1,6 @@
 # 42.3 A model's answer for an ended task reaches the next task with its key
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -17,12 +17,12 @@ Since the fix of 35.6, `record_message` in `mcp/requests.rs` forgets a task's re
 
 ## Fix
 
-None was attempted. The server could forget the request only after the model has read that end.
+The server forgets the request only after the model has read that end.
 
 ## Tests
 
-Expected to fail: `test_answer_for_an_ended_task_does_not_reach_the_next` in `tests/regressions/test_fix_interactions.py`.
+`test_answer_for_an_ended_task_does_not_reach_the_next` in `tests/regressions/test_fix_interactions.py`.
 
-## Remaining
+## Cost
 
-Once a model has read a message of another process's later task with the same idempotency key, its updates for the earlier task apply to the later one.
+Bug 35.6 remains for a model that has not read the first task's end.

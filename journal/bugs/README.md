@@ -8,17 +8,22 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [7.11](7.11-groups-wait-for-absent-hubs.md) Groups wait for an absent hub
 - [7.13](7.13-unoffered-claims-fail.md) A restore fails claims that no handler saw
 - [7.15](7.15-node-disk-grows.md) A node's disk grows without bound
-- [13.9](13.9-rotation-discards-receipts.md) A rotation and a clean stop discard receipts
 - [19.2](19.2-delayed-retry-fails.md) A recovered sender's delayed retry fails
 - [19.3](19.3-recovery-fails-untransmitted-messages.md) A recovery without a complete entry fails untransmitted messages
-- [24.5](24.5-idle-time-counts-as-downtime.md) Idle time before a restart counts as downtime, and delays expiries
-- [28.4](28.4-slow-syncs-prevent-failover.md) With slow syncs, each acting primary resigns before it delivers
-- [29.5](29.5-upgrade-applies-revoked-copys-rules.md) The upgrade applies the rules of a copy that 0.2 revoked
-- [29.10](29.10-list-under-agent-key-is-lost.md) A rebuilt node misses the access list that it wrote under an agent's key
-- [29.11](29.11-former-lists-fill-access-quota.md) Former access lists fill the hub's quota, and later revocations reach no hub
 - [30.10](30.10-answer-leaves-question-open.md) An answer goes to an obsolete question, and the task keeps showing the open one
-- [32.1](32.1-waiting-update-blocks-named-sends.md) A waiting task update blocks a named token's other sends
-- [32.2](32.2-named-token-gets-no-outcome.md) A library with a named token gets no outcome after a restart without hubs
+- [34.5](34.5-failover-hides-cancellation.md) A canceled task starts after a failover
+- [34.7](34.7-restore-at-upgrade-fails-mail.md) A restore during the upgrade from 0.1 fails the waiting mail
+- [34.9](34.9-upgrade-waits-for-absent-hub.md) The upgrade from 0.2 stops all groups while one of six hubs is down
+- [35.3](35.3-repeated-a2a-message-revives-task.md) A repeated A2A message revives a task that a restore has failed
+- [35.8](35.8-revoked-updates-stall-resumed-task.md) The iteration of a completed task waits until its deadline after the worker's restore
+- [38.1](38.1-slow-clock-delays-expiry.md) A node that starts with a slow clock reports an expiry late
+- [39.1](39.1-hub-restore-fails-crashed-nodes-mail.md) One hub's restore fails the waiting mail of a node that only crashed
+- [39.2](39.2-other-backup-breaks-order.md) A message from another backup arrives after later ones
+- [39.3](39.3-restore-loses-untransmitted-messages.md) A restore loses untransmitted messages and contacts without an alert
+- [39.4](39.4-emptied-node-lacks-frozen-agent.md) An emptied node does not regain a frozen agent after its hub's restore
+- [40.1](40.1-emptied-node-blocks-new-agents.md) An emptied node blocks new agents after any earlier restore of its group
+- [41.2](41.2-late-deadline-after-power-loss.md) A worker's task outlives its deadline after a power loss
+- [42.4](42.4-shared-clock-correction-expires-request.md) The correction of a host's slow clock expires a live request
 
 ## Partly fixed
 
@@ -49,6 +54,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [11.1](11.1-redelivered-task-gets-stale-answer.md) A redelivered task completes with swapped answers
 - [11.8](11.8-stale-attempt-ends-task.md) A worker that lost its task to a redelivery can end it
 - [13.4](13.4-second-identity-after-move.md) A directory from before a move creates a second identity
+- [13.9](13.9-rotation-discards-receipts.md) A rotation and a clean stop discard receipts
 - [14.1](14.1-upgraded-retry-runs-twice.md) A timely retry that waits during the upgrade runs twice
 - [14.3](14.3-markers-fill-session-log.md) Markers fill the session log, so a restore fails unclaimed mail
 - [14.8](14.8-restore-fails-long-lived-message.md) A restore fails a 7-day message although all clocks agree
@@ -57,11 +63,21 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [22.6](22.6-restore-accepts-foreign-snapshot.md) `restore` accepts the snapshot of another hub or kind of process
 - [26.3](26.3-restore-revives-earlier-outcome.md) A restore gives a reused key the outcome of its earlier message
 - [28.2](28.2-update-waits-behind-refused-message.md) On a full disk, a task's update waits behind a refused message
-- [28.5](28.5-no-failover-from-wrong-clock.md) A home hub with a wrong clock keeps agents that it cannot attach
-- [29.2](29.2-rotation-after-restore-loses-blocks.md) An emergency rotation on a restored node loses the blocks since the backup
+- [29.5](29.5-upgrade-applies-revoked-copys-rules.md) The upgrade applies the rules of a copy that 0.2 revoked
 - [29.9](29.9-replaced-secret-starts-generation.md) The holder of a replaced secret lifts a restored node's blocks
+- [29.11](29.11-former-lists-fill-access-quota.md) Former access lists fill the hub's quota, and later revocations reach no hub
 - [29.12](29.12-emptied-node-trusts-revoked-token.md) An emptied node without its secret gives a revoked token all its rights
-- [30.6](30.6-mcp-repetition-consumes-next-question.md) A repeated `update_task` marks the next question as answered
+- [33.4](33.4-conflicting-send-blocks-successor.md) A restored sender's conflicting send blocks its stream while that sender is offline
+- [33.6](33.6-expired-import-fails-retry.md) An expired imported claim fails a new message with `retry`
+- [34.1](34.1-returning-hub-signs-revoked-key.md) A hub that is added again signs a revoked key
+- [34.2](34.2-forced-move-loses-access-list.md) A restored node's move from a removed hub lifts blocks and revives tokens
+- [34.3](34.3-unused-secret-hides-access-list.md) A `--replace-secret` that reaches no node makes a recovery lose the blocks
+- [34.4](34.4-token-revoked-before-upgrade-returns.md) A token that 0.1 revoked works again after a directory's restore
+- [34.6](34.6-envelopes-wait-for-removed-hub.md) Envelopes wait for a removed hub, and block their holder's removal
+- [34.10](34.10-new-cosigner-lacks-access-list.md) A new cosigner lacks the access list of a stopped node
+- [35.2](35.2-restore-revives-earlier-task-result.md) After a restore, a task shows the result of an earlier task with its key
+- [35.6](35.6-mcp-refuses-answer-for-next-task.md) The MCP server refuses an answer for an open task as `task_ended`
+- [35.7](35.7-library-cannot-cancel-listed-message.md) A library cannot cancel a message that it lists as pending
 
 ## Fixed
 
@@ -262,25 +278,31 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [24.2](24.2-checker-refuses-bound-after-majority-restore.md) The simulator refuses `--lost-rotations` after a restore of two of three hubs
 - [24.3](24.3-reused-key-overwrites-pending-row.md) A reused key overwrites a pending row, and cuts its stream
 - [24.4](24.4-open-poll-misses-unblocked-claims.md) An open poll does not get the claims of an unblocked sender
+- [24.5](24.5-idle-time-counts-as-downtime.md) Idle time before a restart counts as downtime, and delays expiries
 - [26.1](26.1-revoked-claims-block-later-mail.md) Stored claims under a revoked key block their sender's later mail
 - [26.2](26.2-checker-rejects-group-restore-alert.md) The simulator's checker rejects a justified `cold_start` alert
 - [27.1](27.1-rebuilt-node-waits-for-former-hub.md) A rebuilt node waits for a stopped hub that its agents have left
 - [27.2](27.2-second-restore-loses-rotation-bound.md) A second restore loses the bound on lost rotations
 - [28.1](28.1-fast-hub-clock-deletes-mail.md) A hub with a fast clock deletes acknowledged mail
 - [28.3](28.3-refused-key-event-is-not-fetched-again.md) A key event that a full disk refused is not fetched again
+- [28.4](28.4-slow-syncs-prevent-failover.md) With slow syncs, each acting primary resigns before it delivers
+- [28.5](28.5-no-failover-from-wrong-clock.md) A home hub with a wrong clock keeps agents that it cannot attach
 - [28.6](28.6-small-result-refused-in-reserve.md) A small result is refused once half of the reserve is used
 - [28.7](28.7-refused-card-is-not-sent-again.md) A card that a full hub refused is not sent again
 - [29.1](29.1-revoked-copy-fails-stored-mail.md) A revoked copy's block fails a restored node's mail
+- [29.2](29.2-rotation-after-restore-loses-blocks.md) An emergency rotation on a restored node loses the blocks since the backup
 - [29.3](29.3-generation-of-replaced-secret.md) A restored node applies a replaced secret's generation to its successor
 - [29.4](29.4-second-restore-erases-rotation-bound.md) A second restore erases the bound on lost rotations, and revives a revoked key
 - [29.6](29.6-upgraded-node-has-no-former-keys.md) An upgraded node does not write the list of a secret that 0.2 replaced
 - [29.7](29.7-upgraded-node-adopts-other-secret.md) After `restore --empty`, an upgraded node accepts another node's secret
 - [29.8](29.8-killed-reset-removes-token.md) After a killed `token --reset`, the node does not start
+- [29.10](29.10-list-under-agent-key-is-lost.md) A rebuilt node misses the access list that it wrote under an agent's key
 - [30.1](30.1-earlier-handle-takes-next-task.md) The handle of a failed task returns the next task's result, or cancels that task
 - [30.2](30.2-update-repeats-earlier-tasks-update.md) An update is reported as delivered because an earlier task had the same one
 - [30.3](30.3-cached-outcome-of-earlier-send.md) `wait_for_outcome` returns the cached outcome of an earlier message with the same key
 - [30.4](30.4-mcp-stop-releases-read-message.md) An MCP server's stop returns a read message to the inbox as new
 - [30.5](30.5-mcp-answers-discarded-question.md) The model's answer goes to a question in a discarded result
+- [30.6](30.6-mcp-repetition-consumes-next-question.md) A repeated `update_task` marks the next question as answered
 - [30.7](30.7-mcp-cancelled-reply-lost.md) The reply of a `send_request` is lost if its cancellation takes 1 to 2 s
 - [30.8](30.8-answered-question-is-answered-again.md) A resumed requester answers a question again, and the worker takes that for its next question
 - [30.9](30.9-input-bound-to-unread-question.md) Input from a handle that has read no question is skipped after a redelivery
@@ -289,3 +311,22 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [30.13](30.13-resumed-worker-takes-foreign-answer.md) A paused worker takes the answer to another attempt's question as its own
 - [30.14](30.14-restore-revives-damaged-message.md) A restore makes a dead letter of a message that failed as damaged and unprocessed
 - [30.15](30.15-mcp-calls-exceed-limit.md) MCP calls take 60 to 110 s while the node is paused
+- [32.1](32.1-waiting-update-blocks-named-sends.md) A waiting task update blocks a named token's other sends
+- [32.2](32.2-named-token-gets-no-outcome.md) A library with a named token gets no outcome after a restart without hubs
+- [33.1](33.1-canceled-message-blocks-successor.md) A canceled, untransmitted message blocks its stream while its sender is offline
+- [33.2](33.2-damaged-message-blocks-successor.md) A damaged payload in an outbox blocks its stream while its sender is offline
+- [33.3](33.3-withdrawal-misses-copy-after-failover.md) A withdrawal replaces no stored copy after a failover of the sender's hub
+- [33.5](33.5-restore-revives-damaged-send.md) A sender's restore delivers a message that had failed as `payload_damaged`
+- [34.8](34.8-absent-hub-blocks-removal.md) A stopped hub without running nodes blocks the removal of its cosigners
+- [34.11](34.11-node-returns-to-revoked-list.md) A node returns to an access list that it has revoked
+- [35.1](35.1-deferred-input-is-skipped.md) A task completes with a gap in its input
+- [35.4](35.4-answered-question-takes-next-answer.md) An answered question in the MCP inbox takes the next answer
+- [35.5](35.5-mcp-input-closes-unread-question.md) A model's input closes a question that it has not read
+- [35.9](35.9-rejected-message-blocks-stream-after-restore.md) After a restore, a rejected message blocks its offline sender's next one
+- [35.10](35.10-mcp-answers-question-of-discarded-query.md) The model's answer goes to a question in a discarded `get_task` result
+- [36.1](36.1-relay-drops-read-of-new-member.md) A primary drops the read of a member that it does not know yet
+- [37.1](37.1-crash-undoes-end-of-restore.md) A crash just after a recovery leaves an agent marked as restored
+- [41.1](41.1-checker-expects-erased-agent.md) The simulator expects an agent that no store has
+- [42.1](42.1-silent-former-cosigner-delays-rules.md) A silent former cosigner makes a restored node use stale rules
+- [42.2](42.2-upgraded-node-ignores-own-rules.md) An upgraded node without its secret ignores its own rules after a restore
+- [42.3](42.3-mcp-answer-reaches-next-task.md) A model's answer for an ended task reaches the next task with its key
