@@ -103,7 +103,11 @@ def test_restore_gives_a_task_no_result_of_an_earlier_one(cluster, second_key, i
 
 @pytest.mark.parametrize(
     ("second_key", "reads_result"),
-    [("job", True), ("other", True), pytest.param("job", False, marks=pytest.mark.known_bug("35.6"))],
+    [
+        ("job", True),
+        ("other", True),
+        pytest.param("job", False, marks=pytest.mark.known_bug("35.6")),
+    ],
 )
 def test_model_answers_the_question_of_the_next_task(cluster, second_key, reads_result):
     node, peer, address = start_pair(cluster, clock_offset_file="clock-offset")
