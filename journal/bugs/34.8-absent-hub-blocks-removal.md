@@ -27,3 +27,4 @@ A cosigner also takes over without nodes if the group's view is obsolete and the
 ## Cost
 
 A change of an absent hub's group causes a failover, and a failback when that hub returns.
+Its mail then waits at the acting primary, as in any failover. If that hub dies while the sender is offline, the mail waits for one of them.

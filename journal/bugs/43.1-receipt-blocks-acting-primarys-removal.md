@@ -1,6 +1,6 @@
 # 43.1 A receipt for a removed hub blocks the removal of its former acting primary
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -18,14 +18,13 @@ the fix of 34.8, no backup took over without a node, and the receipt stayed at t
 
 ## Fix
 
-None was attempted. The check could count only the guest groups that the federation lists. Messages for a removed hub would still
-count, since they move to its peer queue.
+The check counts only the guest groups that the federation lists. Messages for a removed hub still count, since they move to its peer queue.
 
 ## Tests
 
-Expected to fail: `test_receipt_for_a_removed_hub_blocks_no_removal_of_its_acting_primary` in
+`test_receipt_for_a_removed_hub_blocks_no_removal_of_its_acting_primary` in
 `tests/regressions/test_former_acting_primary.py`.
 
-## Remaining
+## Cost
 
-Removing a hub that has acted for a removed hub can need `--abandon-mail` until the receipts for that hub expire.
+None.

@@ -42,4 +42,4 @@ end of a lease, so the test omits it. The lab's lease is 5 s, which makes this a
 
 ## Replaced tests
 
-`test_suspensions_fail_no_message_or_task` was the expected failure, but never failed. It stays unchanged as a plain test.
+`test_suspensions_fail_no_message_or_task` was the expected failure, but never failed. It is now a plain test, which resumes the consumer before the nodes.

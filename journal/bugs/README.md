@@ -330,3 +330,4 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [42.1](42.1-silent-former-cosigner-delays-rules.md) A silent former cosigner makes a restored node use stale rules
 - [42.2](42.2-upgraded-node-ignores-own-rules.md) An upgraded node without its secret ignores its own rules after a restore
 - [42.3](42.3-mcp-answer-reaches-next-task.md) A model's answer for an ended task reaches the next task with its key
+- [43.1](43.1-receipt-blocks-acting-primarys-removal.md) A receipt for a removed hub blocks the removal of its former acting primary

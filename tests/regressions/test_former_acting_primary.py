@@ -4,11 +4,10 @@ import time
 
 import pytest
 
-from test_access_key_changes import mark_known_bug
 from test_hub_removal import assert_hub_is_removable
 
 
-@pytest.mark.parametrize("has_receipt", [False, mark_known_bug("43.1", True)])
+@pytest.mark.parametrize("has_receipt", [False, True])
 def test_receipt_for_a_removed_hub_blocks_no_removal_of_its_acting_primary(cluster, has_receipt):
     dead_hub, *other_hubs = cluster.start_hubs(8)
     cosigners = cluster.list_cosigners(dead_hub)

@@ -183,8 +183,12 @@ impl Relay {
     pub fn has_mail_in_transit(&self, context: &Context) -> bool {
         let first_peer_queue = *Destination::Peer(HubId::MIN).queue_range().start();
         let is_listed = |hub| context.federation.get_hub(hub).is_some();
-        let guest_usage = context.io.store.get_usage(&Account::root().child(GUEST_GROUPS, &()));
-        guest_usage.item_count > 0
+        // The messages of a removed hub's group have moved to its peer queue.
+        let has_guest_mail = context.federation.hubs().iter().any(|hub| {
+            let account = Account::root().child(GUEST_GROUPS, &()).child(GUEST_GROUP, &hub.id);
+            context.io.store.get_usage(&account).item_count > 0
+        });
+        has_guest_mail
             || self.scheduler.list_queues(first_peer_queue..).any(|queue| {
                 !queue.has_receipts()
                     || matches!(queue.destination, Destination::Peer(hub) if is_listed(hub))
