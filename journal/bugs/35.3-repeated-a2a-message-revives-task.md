@@ -1,6 +1,6 @@
 # 35.3 A repeated A2A message revives a task that a restore has failed
 
-State: open
+State: partly fixed
 
 ## Found by
 
@@ -18,17 +18,22 @@ opens the next generation's marker, which hides the failed one.
 
 ## Fix
 
-There was no time to attempt one. Store a digest of the `messageId` with the marker.
+The marker's payload is the digest of the first `messageId`, so its idempotency key conflicts for any other message. If the key
+matches a marker that a restore has failed, the connector opens no further generation, and records the failure.
 
 ## Tests
 
-In `tests/regressions/test_task_identity.py`, expected to fail:
+In `tests/regressions/test_task_identity.py`:
 `test_repeated_a2a_message_does_not_revive_a_restored_task`.
 
 ## Cost
 
-None.
+One more query of the local node for each earlier marker of a reused task id.
 
 ## Remaining
 
-An A2A task continues after a restore if `connect` has restarted, its client repeats the first message, and the agent answers with the same task.
+An A2A task can continue after a restore if its agent has reused its id within `--timeout`, `connect` has restarted, and its client repeats the first message.
+No marker then matches the digest: the task shares an earlier task's open marker, or an earlier generation has expired and is
+used first. This follows from the code. There was no time for a test or a fix.
+
+The response to the repetition itself shows the agent's state. The failure shows from the next call on.

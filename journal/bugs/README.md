@@ -14,7 +14,6 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [34.5](34.5-failover-hides-cancellation.md) A canceled task starts after a failover
 - [34.7](34.7-restore-at-upgrade-fails-mail.md) A restore during the upgrade from 0.1 fails the waiting mail
 - [34.9](34.9-upgrade-waits-for-absent-hub.md) The upgrade from 0.2 stops all groups while one of six hubs is down
-- [35.3](35.3-repeated-a2a-message-revives-task.md) A repeated A2A message revives a task that a restore has failed
 - [35.8](35.8-revoked-updates-stall-resumed-task.md) The iteration of a completed task waits until its deadline after the worker's restore
 - [38.1](38.1-slow-clock-delays-expiry.md) A node that starts with a slow clock reports an expiry late
 - [39.1](39.1-hub-restore-fails-crashed-nodes-mail.md) One hub's restore fails the waiting mail of a node that only crashed
@@ -76,6 +75,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [34.6](34.6-envelopes-wait-for-removed-hub.md) Envelopes wait for a removed hub, and block their holder's removal
 - [34.10](34.10-new-cosigner-lacks-access-list.md) A new cosigner lacks the access list of a stopped node
 - [35.2](35.2-restore-revives-earlier-task-result.md) After a restore, a task shows the result of an earlier task with its key
+- [35.3](35.3-repeated-a2a-message-revives-task.md) A repeated A2A message revives a task that a restore has failed
 - [35.6](35.6-mcp-refuses-answer-for-next-task.md) The MCP server refuses an answer for an open task as `task_ended`
 - [35.7](35.7-library-cannot-cancel-listed-message.md) A library cannot cancel a message that it lists as pending
 
@@ -326,6 +326,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [35.10](35.10-mcp-answers-question-of-discarded-query.md) The model's answer goes to a question in a discarded `get_task` result
 - [36.1](36.1-relay-drops-read-of-new-member.md) A primary drops the read of a member that it does not know yet
 - [37.1](37.1-crash-undoes-end-of-restore.md) A crash just after a recovery leaves an agent marked as restored
+- [38.2](38.2-deleted-a2a-marker-hides-later-ones.md) A deleted A2A marker hides the later generations
 - [41.1](41.1-checker-expects-erased-agent.md) The simulator expects an agent that no store has
 - [42.1](42.1-silent-former-cosigner-delays-rules.md) A silent former cosigner makes a restored node use stale rules
 - [42.2](42.2-upgraded-node-ignores-own-rules.md) An upgraded node without its secret ignores its own rules after a restore

@@ -187,7 +187,7 @@ def test_library_cancels_a_listed_message_of_another_process(cluster, second_key
     assert_promise(node.get_outcome(message)["state"] == "failed", error)
 
 
-@pytest.mark.parametrize("repeats_message", [expect_bug("35.3", True), False])
+@pytest.mark.parametrize("repeats_message", [True, False])
 def test_repeated_a2a_message_does_not_revive_a_restored_task(tmp_path, repeats_message):
     with run_node_pair() as (alice_node, bob_node), ExitStack() as stack:
         deployment = Deployment(stack, alice_node, bob_node)

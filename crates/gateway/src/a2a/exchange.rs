@@ -324,8 +324,11 @@ impl Exchange {
                 && state.tasks.start_task(&task.id, call.message_id.as_ref());
             self.caller.record_snapshot(&task).await;
             if is_first_response && state.tasks.add_own_task(&task.id) {
-                let commit = state.connector.open_marker(&task.id, is_new_task);
-                let _ = tokio::time::timeout(MARKER_TIMEOUT, commit).await;
+                let commit =
+                    state.connector.open_marker(&task.id, call.message_id.as_deref(), is_new_task);
+                if let Ok(Ok(true)) = tokio::time::timeout(MARKER_TIMEOUT, commit).await {
+                    self.caller.load_marker(&task.id).await?;
+                }
             }
             self.task = Some(task);
         }

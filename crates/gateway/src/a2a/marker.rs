@@ -1,14 +1,15 @@
 //! A durable record that an A2A task is unfinished, for gateways that have restarted.
 //!
-//! The marker is an empty Zoweave task whose id follows from the A2A task's id. A restore of either
+//! The marker is a Zoweave task whose id follows from the A2A task's id. A restore of either
 //! node fails it at the other one, where a process with no memory of the A2A task can find it.
 //! If an agent uses an id again, the new task gets the marker of the next generation.
+//! Its payload is the digest of the first `messageId`, so its key conflicts for any other message.
 
 use std::time::Duration;
 
 use zoweave_client::types::{
-    ErrorCode, Failure, FailureReason, MessageId, OpenTaskRequest, Payload, TaskId, TaskState,
-    UpdateTaskRequest,
+    ErrorCode, Failure, FailureReason, MessageId, OpenTaskRequest, Payload, TaskId, TaskInfo,
+    TaskState, UpdateTaskRequest,
 };
 use zoweave_client::{Agent, Result, retry_call, to_milliseconds};
 
@@ -28,31 +29,54 @@ impl Connector {
     }
 
     /// Has no effect before an earlier marker's deadline, unless that one has ended and `is_new_task`.
-    /// The result completes once the marker is durable.
+    /// The result completes once the marker is durable. It is true if a restore has failed the marker
+    /// of `message_id`, in which case the message is a repetition and gets no new marker.
     pub(super) fn open_marker(
         &self,
         task_id: &str,
+        message_id: Option<&str>,
         is_new_task: bool,
-    ) -> tokio::task::JoinHandle<()> {
+    ) -> tokio::task::JoinHandle<bool> {
+        let has_message_id = message_id.is_some();
+        let digest = message_id.map(|id| MessageId::from_idempotency_key(id).to_string());
+        let payload = digest.map(Payload::from).unwrap_or_default();
+        let ids = self.compute_marker_ids(task_id);
         let [first, later @ ..] = self.build_marker_keys(task_id).map(|key| OpenTaskRequest {
             timeout_ms: Some(to_milliseconds(self.timeout)),
             idempotency_key: Some(key),
             queue: Some(Queue::Markers.to_name()),
-            ..OpenTaskRequest::new(self.peer.clone(), Payload::default())
+            ..OpenTaskRequest::new(self.peer.clone(), payload.clone())
         });
         let (agent, submission) = (self.agent.clone(), self.agent.submit_task(first));
         tokio::spawn(async move {
             let mut result = submission.await;
-            for request in later {
-                if is_new_task
-                    && result.as_ref().is_ok_and(|change| change.task.state.is_terminal())
-                {
-                    result = agent.submit_task(request).await;
+            let mut later = later.into_iter();
+            for id in ids {
+                let is_same_message = has_message_id && result.is_ok();
+                let marker = match result {
+                    Err(error) if error.code() == Some(ErrorCode::IdempotencyConflict) => {
+                        if !is_new_task {
+                            break;
+                        }
+                        fetch_marker(&agent, id).await
+                    }
+                    result => result.map(|change| change.task),
+                };
+                match marker {
+                    Ok(marker) if !is_new_task || !marker.state.is_terminal() => break,
+                    Ok(marker) if is_same_message && marker.reason.is_some_and(is_restore) => {
+                        return true;
+                    }
+                    Ok(_) => {}
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot open the marker of an A2A task");
+                        break;
+                    }
                 }
+                let Some(request) = later.next() else { break };
+                result = agent.submit_task(request).await;
             }
-            if let Err(error) = result {
-                tracing::warn!(%error, "cannot open the marker of an A2A task");
-            }
+            false
         })
     }
 
@@ -64,7 +88,8 @@ impl Connector {
         tokio::spawn(async move {
             let mut result = submission.await;
             for id in later {
-                if result.as_ref().is_err_and(|error| error.code() == Some(ErrorCode::TaskEnded)) {
+                let code = result.as_ref().err().and_then(|error| error.code());
+                if matches!(code, Some(ErrorCode::TaskEnded | ErrorCode::NotFound)) {
                     result = agent.submit_task_update(id, request.clone()).await;
                 }
             }
@@ -78,12 +103,17 @@ impl Connector {
     }
 }
 
+async fn fetch_marker(agent: &Agent, id: TaskId) -> Result<TaskInfo> {
+    retry_call(|| agent.client().get_task(agent.name(), id, Duration::ZERO)).await
+}
+
 /// Returns the restore that has ended the latest of the markers `ids` at the node of `agent`.
 pub(super) async fn find_restore(agent: &Agent, ids: MarkerIds) -> Result<Option<Failure>> {
     let mut markers = Vec::new();
     for id in ids {
-        match retry_call(|| agent.client().get_task(agent.name(), id, Duration::ZERO)).await {
-            Err(error) if error.code() == Some(ErrorCode::NotFound) => break,
+        match fetch_marker(agent, id).await {
+            // The node deletes an expired marker while a later generation can still be open.
+            Err(error) if error.code() == Some(ErrorCode::NotFound) => {}
             marker => markers.push(marker?),
         }
     }
