@@ -1,6 +1,6 @@
 # 35.8 The iteration of a completed task waits until its deadline after the worker's restore
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -18,17 +18,15 @@ them in `unread_count`. A handle yields the stored result only once at most one 
 
 ## Fix
 
-There was no time to attempt one. Count the updates that no consumer can claim apart from `unread_count`.
+For a task with a stored result, `describe_task` counts the other unclaimed updates from before the worker's fence in `expired_count`,
+and not in `unread_count`. A handle reports their loss once, and then yields the result.
 
 ## Tests
 
-In `tests/regressions/test_task_identity.py`, expected to fail:
+In `tests/regressions/test_task_identity.py`:
 `test_iteration_of_a_completed_task_ends_after_its_workers_restore`.
 
 ## Cost
 
-None.
-
-## Remaining
-
-If a worker's node is restored while its completed task has two or more unclaimed updates, iterating a resumed handle waits until the task's deadline.
+A query of such a task reads the row of each unclaimed update, if its worker has ever recovered. If the worker's backup holds the
+updates, they count as lost until their new copies arrive, and a handle that queries then reports them as lost.
