@@ -20,11 +20,12 @@ the restore. The MCP server does not compare the response with the request that 
 ## Fix
 
 MCP's `get_task` fails as `not_found` if the node's task has another request and an earlier deadline than the one that this run knows.
+In the same case, the query of a requester's handle raises `restored` in all three libraries.
 
 ## Tests
 
-In `tests/regressions/test_task_identity.py`:
-`test_restore_gives_a_task_no_result_of_an_earlier_one`. Its case `http` is expected to fail.
+In `tests/regressions/test_task_identity.py`: `test_handle_reports_the_restore_of_an_earlier_task_with_its_key` (Python only), and
+`test_restore_gives_a_task_no_result_of_an_earlier_one`, whose case `http` is expected to fail.
 
 ## Cost
 
@@ -34,4 +35,9 @@ None.
 
 If a node is restored to a backup that holds an earlier task with the same idempotency key, a query by the task's id returns that
 task's state and result, through HTTP, `resume_task` or a later run of the MCP server. The response's `request_send_id` shows it.
-Both parts of the fix of 26.3 would apply to tasks. There was no time to attempt that.
+
+The libraries' trackers also know a task only by its id. If a node failed the earlier task, the later one's handle can raise that
+reason, such as `deadline_exceeded`, instead of `restored`. Rust's `wait_for_end` and `check_failure` report the earlier task's end.
+
+The node's query needs the filter of 26.3, but a task does not record whether its request had a key. Without that, the filter would
+also hide the valid results of tasks without one. There was no time to attempt either change.

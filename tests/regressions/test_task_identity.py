@@ -100,6 +100,22 @@ def test_restore_gives_a_task_no_result_of_an_earlier_one(cluster, second_key, i
     assert_promise("result" not in task, task)
 
 
+def test_handle_reports_the_restore_of_an_earlier_task_with_its_key(cluster):
+    node, peer, address = start_pair(cluster, clock_offset_file="clock-offset")
+    first = node.open_task("alice", address, "first", 300_000, idempotency_key="job")
+    receive_request(peer)
+    peer.update_task("bob", first, "first result", state="completed")
+    assert node.receive_texts(30_000) == ["first result"]
+    backup = node.create_backup()
+    advance_clocks(cluster, 3600)
+    handle = open_library_agent(node, "alice").open_task(address, "second", idempotency_key="job")
+    node.restore_backup(backup)
+    node.start().wait_until_ready()
+    with pytest.raises(zoweave.TaskError) as failure:
+        handle.wait_for_result()
+    assert failure.value.reason == "restored"
+
+
 @pytest.mark.parametrize(
     ("second_key", "reads_result"),
     [

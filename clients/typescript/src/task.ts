@@ -257,6 +257,11 @@ export class Task {
     const task = await this.#sender.tracker.fetchTask(this.id);
     const ownSendId = this.#origin.request?.sendId ?? this.#route.requestSendId;
     if (ownSendId && task.request_send_id && task.request_send_id !== ownSendId) {
+      const { deadline } = this.#route;
+      if (Number.isFinite(deadline) && (task.deadline ?? deadline) < deadline) {
+        // Only a restore brings back an earlier task with this id.
+        throw new TaskError(this.id, "failed", "restored");
+      }
       throw new ApiError("task_ended", `a later task has the id ${this.id}`);
     }
     const newCount = (task.expired_count ?? 0) - this.#route.expiredCount;

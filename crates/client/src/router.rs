@@ -51,6 +51,8 @@ pub(crate) struct Route {
     pub router: Router,
     pub task_id: TaskId,
     pub request_send_id: Option<SendId>,
+    /// Present at a requester.
+    pub deadline: Option<Timestamp>,
     pub expired_count: u64,
     /// The lost updates for which no read has failed yet.
     pub unreported_count: u64,
@@ -88,6 +90,7 @@ impl Router {
             router: self.clone(),
             task_id,
             request_send_id,
+            deadline,
             messages,
             first: None,
             kept_bytes: HashMap::new(),

@@ -458,6 +458,10 @@ impl Task {
             .zip(task.info.request_send_id)
             .is_some_and(|(own, stored)| own != stored)
         {
+            if reader.route.deadline.is_some_and(|deadline| task.info.deadline < deadline) {
+                // Only a restore brings back an earlier task with this id.
+                return Err(build_failure(FailureReason::Restored));
+            }
             return Err(build_superseded_error(id));
         }
         if task.info.expired_count > reader.route.expired_count {

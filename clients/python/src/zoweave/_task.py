@@ -142,6 +142,9 @@ class AsyncTask:
         task = await self._sender.tracker.fetch_task(self.id)
         own_send_id = self._route.request_send_id
         if own_send_id and task.get("request_send_id") not in (None, own_send_id):
+            if task["deadline"] < (self._route.deadline or 0):
+                # Only a restore brings back an earlier task with this id.
+                raise TaskError(self.id, "failed", reason="restored")
             raise ApiError("task_ended", f"a later task has the id {self.id}")
         if (new_count := task.get("expired_count", 0) - self._route.expired_count) > 0:
             self._route.expired_count += new_count
