@@ -25,6 +25,7 @@ expiry would be wrong: a backup can fail a message as expired and unprocessed th
 ## Tests
 
 In `tests/regressions/test_expired_imports.py`: `test_expired_imported_claim_fails_no_message_with_other_content`.
+The expected failure is in `tests/regressions/test_imports_without_records.py`.
 
 ## Cost
 

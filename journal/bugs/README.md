@@ -332,3 +332,4 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [42.2](42.2-upgraded-node-ignores-own-rules.md) An upgraded node without its secret ignores its own rules after a restore
 - [42.3](42.3-mcp-answer-reaches-next-task.md) A model's answer for an ended task reaches the next task with its key
 - [43.1](43.1-receipt-blocks-acting-primarys-removal.md) A receipt for a removed hub blocks the removal of its former acting primary
+- [44.1](44.1-skipped-answers-deadlock-server.md) Settling skipped answers can deadlock the Rust server

@@ -296,8 +296,9 @@ impl Dispatcher {
     }
 
     fn settle_skipped_answers(&self, task: &Task) {
+        let is_skipped = task.build_skip_predicate();
         self.router.settle_task(task.id(), Settlement::Skip, |message| {
-            is_input(message) && task.is_skipped_answer(message)
+            is_input(message) && is_skipped(message)
         });
     }
 

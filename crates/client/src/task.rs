@@ -273,12 +273,16 @@ impl Task {
         self.is_redelivered().then(|| WeakTask(Arc::downgrade(&self.0)))
     }
 
-    /// Whether a read has skipped `message`, or every later read would.
-    pub(crate) fn is_skipped_answer(&self, message: &ReceivedMessage) -> bool {
+    /// Returns a predicate for the answers that a read has skipped, or every later read would.
+    /// The predicate takes no lock, because a read locks `questions` before the router.
+    pub(crate) fn build_skip_predicate(&self) -> impl Fn(&ReceivedMessage) -> bool + '_ {
         let knows_asked_ids = self.0.unconfirmed_questions.is_closed();
         let questions = lock_mutex(&self.0.questions);
-        questions.skipped_ids.contains(&message.id)
-            || (knows_asked_ids && self.answers_earlier_attempt(&questions.asked_ids, message))
+        let (asked_ids, skipped_ids) = (questions.asked_ids.clone(), questions.skipped_ids.clone());
+        move |message| {
+            skipped_ids.contains(&message.id)
+                || (knows_asked_ids && self.answers_earlier_attempt(&asked_ids, message))
+        }
     }
 
     fn is_redelivered(&self) -> bool {
