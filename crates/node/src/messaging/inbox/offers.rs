@@ -131,8 +131,14 @@ impl Inbox {
                 Some(_) => is_obsolete(services, key, &message),
                 None => has_failed_task(services, key, &message),
             };
+            // A copy under a later key can have put a claim that is never released behind a gap.
+            let awaits_predecessor = offer.unseen_version.is_none()
+                && message.ordinal.is_none()
+                && message.link.predecessor.is_some()
+                && !message.is_cancellation()
+                && !consumer.is_closing();
             let renewed_notice = match check_sender(services, key, &message) {
-                SenderStatus::Valid { renewed_notice } => renewed_notice,
+                SenderStatus::Valid { renewed_notice } if !awaits_predecessor => renewed_notice,
                 _ if has_task_ended => None,
                 SenderStatus::Pending => {
                     // Before that, no other sender could use the slot either.
@@ -151,7 +157,7 @@ impl Inbox {
                     return true;
                 }
                 // A consumer that has seen the message must still be able to acknowledge it.
-                SenderStatus::Blocked | SenderStatus::Rejected(_) => {
+                SenderStatus::Valid { .. } | SenderStatus::Blocked | SenderStatus::Rejected(_) => {
                     withheld_offers.push((*position, key.agent));
                     // A handler can outlast the expiry. The limit ends a claim whose response was lost.
                     if message.dead_letter_reason.is_some()

@@ -256,5 +256,8 @@ impl Inbox {
             }
         }
         message.ordinal = Some(self.allocate_position());
+        if message.is_claimed() {
+            self.consumers.schedule_claimants(key.agent);
+        }
     }
 }

@@ -273,3 +273,32 @@ fn open_poll_gets_a_withheld_claim_once_its_sender_is_unblocked() {
     let response = PollResponse::try_from(simulation.wait_for_reply(request).unwrap()).unwrap();
     assert_eq!(response.messages.len(), 1);
 }
+
+#[test]
+fn stored_claim_with_a_new_copy_waits_for_the_new_copy_of_its_predecessor() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    send_numbered(&mut simulation, &alice, &bob, 2);
+    simulation.run_for(SETTLE_TIME);
+    // This response counts as lost, since no later poll has its cursor.
+    let consumer = PollRequest { lease_ms: 30_000, ..create_consumer("consumer", 2) };
+    let first_id = poll_inbox(&mut simulation, &mut consumer.clone())[0].id;
+    simulation.restart_host(BOB_NODE, StopKind::Kill);
+    simulation.set_frame_filter(move |_, receiver, frame| {
+        if let (BOB_NODE, Frame::Relay(RelayFrame::Transfer(transfers))) = (receiver, frame) {
+            transfers.retain(|transfer| transfer.envelope.header.message_id != first_id);
+        }
+        FrameAction::Deliver
+    });
+    simulation.rotate_agent(&alice, RotateRequest::default());
+    simulation.run_for(4 * SETTLE_TIME);
+    let poll = PollRequest { wait_ms: 120_000, ..consumer };
+    let request = simulation.submit_command(1, InboxCommand::Poll(poll));
+    simulation.run_for(SETTLE_TIME);
+    simulation.clear_frame_filter();
+    simulation.run_for(Duration::from_secs(100));
+    assert!(simulation.is_request_finished(request));
+    let response = PollResponse::try_from(simulation.wait_for_reply(request).unwrap()).unwrap();
+    let payloads = response.messages.iter().map(|message| message.payload.as_text().unwrap());
+    assert_eq!(Vec::from_iter(payloads), ["0", "1"]);
+}
