@@ -81,3 +81,35 @@ fn restored_node_does_not_repeat_the_fence_of_a_recovery() {
         agent
     });
 }
+
+#[test]
+fn group_signs_after_restores_of_its_home_hub_and_a_cosigner_to_different_versions() {
+    let options = Options { hub_count: 4, node_hubs: vec![0], ..Options::default() };
+    let mut simulation = Simulation::start(options);
+    let agent = simulation.create_agent(0, "agent");
+    simulation.run_for(Duration::from_secs(2));
+    let cosigner_backup = simulation.take_backup(Host::Hub(1));
+    let base = simulation.federation().file().clone();
+    publish_change(&mut simulation, 0, &base, FederationChange::RemoveHubs(vec!["hub2".into()]));
+    simulation.run_for(Duration::from_secs(2));
+    let home_backup = simulation.take_backup(Host::Hub(0));
+    simulation.restart_host(Host::Hub(0), StopKind::Kill);
+    simulation.rotate_agent(&agent, Default::default());
+    simulation.run_for(Duration::from_secs(15));
+
+    for host in RESTORED_HUBS.into_iter().chain([NODE]) {
+        simulation.stop_host(host, StopKind::Kill);
+    }
+    // Both hubs detect their restore before they can catch up.
+    simulation.filter_frames(FrameAction::Drop, |_, _, frame| matches!(frame, Frame::Group(_)));
+    simulation.restore_host(Host::Hub(0), &home_backup);
+    simulation.restore_host(Host::Hub(1), &cosigner_backup);
+    simulation.run_for(Duration::from_secs(5));
+    simulation.clear_frame_filter();
+    simulation.start_host(NODE);
+    simulation.run_for(Duration::from_mins(1));
+
+    let info: AgentInfo = simulation.call_node(0, IdentityCommand::Get { agent: agent.name });
+    assert!(info.state == AgentState::Attached, "bug 41.4: the agent does not attach: {info:?}");
+    simulation.check_promises().unwrap();
+}

@@ -84,7 +84,7 @@ impl RestoreCheck {
             && self.disk_states.values().all(|state| *state != DiskState::Unchecked);
         let is_first_start = replica.counters().start_number == 0;
         (has_all_evidence || is_first_start || self.evidence_deadline.is_none()).then(|| {
-            if self.is_group_restored(&replica.group) {
+            if self.is_group_restored(&replica.group, self.get_restore_threshold(&replica.group)) {
                 Quorum::GroupRestore
             } else {
                 Quorum::ColdStart
@@ -126,8 +126,13 @@ impl RestoreCheck {
         if is_intact(own_state) || has_sources || self.is_group_restore_recorded {
             return true;
         }
+        // Only the home hub knows whether it has fetched its version, and so how many reports it needs.
+        let report_threshold = match self.get_disk_state(group.home) {
+            DiskState::Restored => group.read_quorum(),
+            _ => group.threshold(),
+        };
         if own_state == DiskState::Restored
-            && self.is_group_restored(group)
+            && self.is_group_restored(group, report_threshold)
             && self.next_report_time.is_none()
         {
             self.next_report_time = Some(context.io.now.monotonic + REPORT_INTERVAL);
@@ -145,10 +150,9 @@ impl RestoreCheck {
     }
 
     /// The restore of a single hub is none, even if that hub is the only cosigner.
-    fn is_group_restored(&self, group: &Group) -> bool {
+    fn is_group_restored(&self, group: &Group, threshold: usize) -> bool {
         let is_restored = |hub: &HubId| self.get_disk_state(*hub) == DiskState::Restored;
-        group.cosigners.iter().copied().filter(is_restored).count()
-            >= self.get_restore_threshold(group)
+        group.cosigners.iter().copied().filter(is_restored).count() >= threshold
             && group.members().filter(is_restored).count() > 1
     }
 }
