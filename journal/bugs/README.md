@@ -20,7 +20,6 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [39.3](39.3-restore-loses-untransmitted-messages.md) A restore loses untransmitted messages and contacts without an alert
 - [39.4](39.4-emptied-node-lacks-frozen-agent.md) An emptied node does not regain a frozen agent after its hub's restore
 - [40.1](40.1-emptied-node-blocks-new-agents.md) An emptied node blocks new agents after any earlier restore of its group
-- [41.2](41.2-late-deadline-after-power-loss.md) A worker's task outlives its deadline after a power loss
 - [42.4](42.4-shared-clock-correction-expires-request.md) The correction of a host's slow clock expires a live request
 
 ## Partly fixed
@@ -328,6 +327,9 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [37.1](37.1-crash-undoes-end-of-restore.md) A crash just after a recovery leaves an agent marked as restored
 - [38.2](38.2-deleted-a2a-marker-hides-later-ones.md) A deleted A2A marker hides the later generations
 - [41.1](41.1-checker-expects-erased-agent.md) The simulator expects an agent that no store has
+- [41.2](41.2-late-deadline-after-power-loss.md) A worker's task outlives its deadline after a power loss
+- [41.3](41.3-stored-claim-overtakes-predecessor.md) A stored claim overtakes its predecessor after a rotation
+- [41.4](41.4-restored-hubs-disagree-on-threshold.md) A group stalls after two restores to different federation versions
 - [42.1](42.1-silent-former-cosigner-delays-rules.md) A silent former cosigner makes a restored node use stale rules
 - [42.2](42.2-upgraded-node-ignores-own-rules.md) An upgraded node without its secret ignores its own rules after a restore
 - [42.3](42.3-mcp-answer-reaches-next-task.md) A model's answer for an ended task reaches the next task with its key

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use zoweave_protocol::wire::SessionFrame;
-use zoweave_protocol::{Digest, Frame, HubId, Instant, ProcessId, View};
+use zoweave_protocol::{Digest, Frame, HubId, Instant, Now, ProcessId, View};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::Backoff;
 
@@ -23,10 +23,26 @@ pub(super) struct Standby {
     pub link: Option<LinkId>,
     pub binding: Option<Digest>,
     pub hub_process_id: Option<ProcessId>,
+    /// The member's wall clock, and this node's monotonic clock when that reading arrived.
+    clock_reading: Option<Now>,
     pub is_joined: bool,
     pub view: Option<View>,
     failures: Backoff,
     next_dial_at: Instant,
+}
+
+impl Standby {
+    /// Lets a member that becomes the primary confirm the wall clock of a node without a hub's time.
+    /// The reading may predate a suspension, so it must not contradict that clock.
+    pub fn confirm_wall_clock(&self, context: &mut Context) {
+        let (Some(reading), now) = (self.clock_reading, context.io.now) else { return };
+        let hub_time = reading.wall + now.monotonic.duration_since(reading.monotonic);
+        if context.io.clock.get_reference_time().is_none()
+            && now.wall.abs_diff(hub_time) <= context.config.settings.max_clock_skew
+        {
+            context.io.clock.set_reference_time(hub_time);
+        }
+    }
 }
 
 impl Links {
@@ -76,7 +92,10 @@ impl Links {
     ) {
         let Some((group_index, standby)) = self.find_standby(link) else { return };
         match frame {
-            Frame::Hello(hello) => standby.hub_process_id = Some(hello.process_id),
+            Frame::Hello(hello) => {
+                standby.hub_process_id = Some(hello.process_id);
+                standby.clock_reading = Some(Now { wall: hello.sent_at, ..context.io.now });
+            }
             Frame::Session(SessionFrame::Joined) => {
                 standby.is_joined = true;
                 standby.failures.reset();

@@ -76,14 +76,15 @@ impl Links {
         group.primary = primary;
         group.outage = Some(Outage { started_at: now, next_dial_at: now });
         (group.dialer, group.last_error, group.takeover_deadline) = Default::default();
-        let Some(Standby { link: Some(link), binding, hub_process_id, is_joined, view, .. }) =
+        let Some(ref standby @ Standby { link: Some(link), binding, hub_process_id, view, .. }) =
             group.standbys.swap_remove(&primary)
         else {
             return;
         };
-        if !is_joined {
+        if !standby.is_joined {
             return context.io.close(link);
         }
+        standby.confirm_wall_clock(context);
         (group.dialer, group.is_active) = (Dialer::with_direct_link(), true);
         group.slots[0].link = Some(link);
         self.connections.insert(link, Connection { slot, binding, hub_process_id, refusal: None });

@@ -198,3 +198,51 @@ fn idle_time_before_a_power_loss_delays_no_task_deadline() {
     let reason = simulation.get_task(&bob, task, Duration::ZERO).unwrap().reason;
     assert_eq!(reason, Some(FailureReason::DeadlineExceeded));
 }
+
+/// Returns whether a message expires on time if its node starts with a slow clock that is then corrected.
+fn check_expiry_after_clock_correction(is_home_hub_stopped: bool) -> bool {
+    let (mut simulation, alice, bob) =
+        start_pair_with(Options { hub_count: 6, ..Options::default() });
+    simulation.run_for(Duration::from_secs(15));
+    simulation.stop_host(BOB_NODE, StopKind::Kill);
+    let message = send_with_ttl(&mut simulation, &alice, &bob, Duration::from_secs(20));
+    simulation.run_for(Duration::from_secs(2));
+    simulation.stop_host(ALICE_NODE, StopKind::Kill);
+    simulation.run_for(Duration::from_secs(15));
+    if is_home_hub_stopped {
+        simulation.stop_host(Host::Hub(0), StopKind::PowerLoss);
+    }
+    simulation.set_clock_offset(ALICE_NODE, -70_000);
+    simulation.start_host(ALICE_NODE);
+    simulation.run_for(Duration::from_secs(2));
+    simulation.set_clock_offset(ALICE_NODE, 0);
+    simulation.run_for(Duration::from_secs(3));
+    simulation.get_result(message).is_some()
+}
+
+#[test]
+fn home_hub_confirms_the_correction_of_a_slow_clock() {
+    assert!(check_expiry_after_clock_correction(false));
+}
+
+#[test]
+fn promoted_backup_hub_confirms_the_correction_of_a_slow_clock() {
+    assert!(check_expiry_after_clock_correction(true), "bug 41.2: the expiry is late");
+}
+
+#[test]
+fn promoted_backup_hub_confirms_the_downtime() {
+    let (mut simulation, alice, bob) =
+        start_pair_with(Options { hub_count: 6, ..Options::default() });
+    simulation.run_for(Duration::from_secs(15));
+    simulation.stop_host(BOB_NODE, StopKind::Kill);
+    let ttl = simulation.settings().max_clock_skew;
+    let message = send_with_ttl(&mut simulation, &alice, &bob, ttl);
+    simulation.run_for(Duration::from_secs(2));
+    simulation.stop_host(ALICE_NODE, StopKind::PowerLoss);
+    simulation.run_for(2 * ttl);
+    simulation.stop_host(Host::Hub(0), StopKind::PowerLoss);
+    simulation.start_host(ALICE_NODE);
+    simulation.run_for(Duration::from_secs(3));
+    assert!(simulation.get_result(message).is_some(), "bug 41.2: the expiry is late");
+}
