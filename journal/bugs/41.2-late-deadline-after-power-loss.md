@@ -33,3 +33,5 @@ None.
 ## Failed attempts and wrong guesses
 
 The second seed was first taken for [24.5](24.5-idle-time-counts-as-downtime.md).
+
+The test of the downtime first used a message, and passed without the fix: a hub's refusal of an expired envelope also carries its time.

@@ -235,14 +235,22 @@ fn promoted_backup_hub_confirms_the_downtime() {
     let (mut simulation, alice, bob) =
         start_pair_with(Options { hub_count: 6, ..Options::default() });
     simulation.run_for(Duration::from_secs(15));
-    simulation.stop_host(BOB_NODE, StopKind::Kill);
-    let ttl = simulation.settings().max_clock_skew;
-    let message = send_with_ttl(&mut simulation, &alice, &bob, ttl);
-    simulation.run_for(Duration::from_secs(2));
-    simulation.stop_host(ALICE_NODE, StopKind::PowerLoss);
-    simulation.run_for(2 * ttl);
-    simulation.stop_host(Host::Hub(0), StopKind::PowerLoss);
-    simulation.start_host(ALICE_NODE);
+    let timeout = simulation.settings().max_clock_skew;
+    let request = OpenTaskRequest {
+        timeout_ms: Some(timeout.as_millis() as u64),
+        ..OpenTaskRequest::new(bob.address.clone(), "work")
+    };
+    let request = simulation.send_request(&alice, MessageRequest::OpenTask(request));
+    simulation.assert_delivered(request);
+    let task = TaskId::from_request(alice.id, simulation.get_message_id(request));
+    simulation.run_for(Duration::from_secs(15));
+    simulation.stop_host(ALICE_NODE, StopKind::Kill);
+    simulation.stop_host(BOB_NODE, StopKind::PowerLoss);
+    simulation.run_for(2 * timeout);
+    simulation.stop_host(BOB_HUB, StopKind::PowerLoss);
+    simulation.start_host(BOB_NODE);
     simulation.run_for(Duration::from_secs(3));
-    assert!(simulation.get_result(message).is_some(), "bug 41.2: the expiry is late");
+
+    let reason = simulation.get_task(&bob, task, Duration::ZERO).unwrap().reason;
+    assert_eq!(reason, Some(FailureReason::DeadlineExceeded));
 }
