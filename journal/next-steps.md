@@ -5,13 +5,14 @@
 ## Unfixed bugs
 
 The README's [known issues](../README.md#known-issues) rank them, and each [bug's file](bugs/README.md) says what a fix needs, or why none exists.
-The tests of [2.12](bugs/2.12-fast-clock-runs-twice.md) and those in `test_upgraded_secrets.py` need builds of earlier releases, and CI skips them.
+CI skips the tests that need builds of earlier releases, among them the expected failures of 2.12, 34.4, 34.7 and 34.9, and the slow one of 29.11.
+[Testing](../docs/testing.md) has their commands.
 
 One fix was withdrawn, and is in the history only: `15d92a09` for [7.13](bugs/7.13-unoffered-claims-fail.md).
 
 ## Failing seeds
 
-At `fade0641`, 1 of 12,800 plain seeds failed (24.5), and 11 of 8,050 seeds of the scenarios (24.3, 24.4, and nine that pass with the fix of 26.3).
+At `d19ebc0c`, 7 of 15,000 plain seeds failed, through bugs 41.1 to 41.4. At `fade0641`, 1 of 12,800 plain seeds failed (24.5), and 11 of 8,050 seeds of the scenarios (24.3, 24.4, and nine that pass with the fix of 26.3).
 
 On 0.2, at `a2d012f9`, 2 of 200,000 seeds failed. A seed replays only while the machines and the simulator are unchanged.
 Seed 305004653 was bug [4.12](bugs/4.12-failing-simulator-seeds.md).
@@ -51,17 +52,15 @@ Independent models read these in the code, or saw them once. None has a test.
 
 | Area | Lead |
 |---|---|
-| Keys | A restart drops a pending routine rotation, move or retirement. A forced move by a copy that cannot reach the primary is protected only by a delay of 2 s. An old key's login at a hub that was removed and added again is untested. |
-| Groups | After `PrepareMove`, broadcast shares may be charged to a placeholder invitation. A restored backup, a restarted primary and a crashed node together lose the entry. |
-| Access | `restore --empty` forgets former access keys. On a full disk, `token --create` left a file that broke `--list`. An agent that is regained late, after a restart, still displaces a new alias (18.2). |
-| Access lists | A hub drops a read for a member that its federation version lacks, and the node does not ask again on that link. New cosigners get a list only at the node's next link. A refused `--replace-secret` may return the node to a revoked list. |
-| Upgrades | A token that 0.1 revoked returns with an older directory. Restoring a backup of 0.1 at the upgrade fails all waiting mail. |
-| Resources | At 50 KB/s, a small message waited 79 s behind another pair's 4 MB, perhaps in the test's proxy. A full node may make its hub delete an offline sender's mail while the queue awaits new copies or an owner. |
-| Messages | A rejected predecessor may block its stream after a restore. A revoked, offline worker's update stays in `unread_count`. |
-| Relay | Permanently refused mail may block a hub's removal. One unverifiable sender's full queue may block others. A withdrawal was lost when the recipient's hub stopped and the recipient returned through the backup. |
-| Federation | `remove-hub` names the wrong hub to start while a hub without nodes is down. A move during a failover got 503 with an empty reason. Rate-limited requests for versions may be repeated only on a new link. |
-| Clients | Rust text that escapes to over 33 MiB; over 50 late MCP replies. `GET /tasks/{id}` may have the flaw of 26.3. A restarted connector takes a repeated `messageId` for a new task. |
-| Checks | The audit does not check that an awaited session log is the backup's, and never runs `agent recover --lost-rotations`. The test of 21.10 does not complete a call after the node's return. Simulations with the real store are not deterministic. |
+| Keys | A forced move by a copy that cannot reach the primary is protected only by a delay of 2 s. `GET /tasks/{id}` returns a result that took effect before the node saw its key's revocation. |
+| Groups | After `PrepareMove`, broadcast shares may be charged to a placeholder invitation. With one of four hubs down, a step of all clocks by 30 minutes stopped mail, probably as 7.11. Stale clock reports may make a paused hub resign. |
+| Access | `restore --empty` forgets former access keys. An agent that is regained late, after a restart, still displaces a new alias (18.2). Two nodes of 0.1 with one secret may revoke each other's tokens at the upgrade. |
+| Resources | At 50 KB/s, a small message waited 79 s behind another pair's 4 MB, perhaps in the test's proxy. A full node may make its hub delete an offline sender's mail while the queue awaits new copies or an owner. A cancellation once waited with "inbox is at its limit" at a nearly empty inbox. |
+| Messages | A withdrawal is ignored for a claim that no consumer has seen. A stale `Rejected` receipt may replace a stored `Finished` one. After `sender_restored` for a reused key, the reply to its first content had `reply_to`, not `late_reply_to`. The fix of 33.3 may put a delayed copy ahead of its withdrawal. |
+| Relay | One unverifiable sender's full queue may block others. Stale retained logs may reroute an envelope in a loop. |
+| Federation | A move during a failover got 503 with an empty reason. Rate-limited requests for versions may be repeated only on a new link. |
+| Clients | Rust text that escapes to over 33 MiB. After a listing, `cancel_message` may cancel another process's message with the same key. |
+| Checks | The audit does not check that an awaited session log is the backup's, and never runs `agent recover --lost-rotations`. Simulations with the real store are not deterministic. |
 
 ## Other misses
 
