@@ -43,6 +43,8 @@ After a change of its group during the home hub's absence, an emergency rotation
 
 The node first asked each current cosigner only once, and so never learned that the home hub had settled the change. `move_completes_once_an_unreachable_cosigner_is_replaced` failed.
 
+The previous threshold was first required for signing too, which caused [40.2](40.2-restarted-node-signs-no-rotation.md).
+
 The new rule first also applied after a peer had supplied a later version of the group. The three tests in `former_cosigners.rs` then got no attach.
 
 ## Replaced tests
@@ -58,4 +60,5 @@ A revoked key gets a notice if the home hub and two of four cosigners miss two c
 That case needs `--skip-group-checks`: `federation publish` refuses the second change (`second_change_needs_a_majority_of_the_group_after_the_first`).
 By reading, that majority includes the home hub or `t` of the original cosigners, so the default checks should suffice. A test of restores after two permitted changes was not finished.
 
-A rotation whose command has timed out can still be lost with its holders, as in [4.8](4.8-shown-rotation-lost.md).
+A rotation whose command has timed out can still be lost with its holders, as in [4.8](4.8-shown-rotation-lost.md)
+(`unconfirmed_rotation_with_two_holders_survives_one_restore`, expected to fail).

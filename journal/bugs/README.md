@@ -326,6 +326,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [36.1](36.1-relay-drops-read-of-new-member.md) A primary drops the read of a member that it does not know yet
 - [37.1](37.1-crash-undoes-end-of-restore.md) A crash just after a recovery leaves an agent marked as restored
 - [38.2](38.2-deleted-a2a-marker-hides-later-ones.md) A deleted A2A marker hides the later generations
+- [40.2](40.2-restarted-node-signs-no-rotation.md) A restarted node signs no emergency rotation after an unsettled change
 - [41.1](41.1-checker-expects-erased-agent.md) The simulator expects an agent that no store has
 - [41.2](41.2-late-deadline-after-power-loss.md) A worker's task outlives its deadline after a power loss
 - [41.3](41.3-stored-claim-overtakes-predecessor.md) A stored claim overtakes its predecessor after a rotation

@@ -189,7 +189,7 @@ impl Condition {
                 is_final && !controller.lacks_secret && !controller.has_required_rotation()
             }
             Self::Rotated { is_emergency, .. } => {
-                let is_stored_without_hub = controller.has_permit()
+                let is_stored_without_hub = controller.has_confirmed_permit()
                     && has_departed
                     && ((is_emergency && agent.session.is_awaiting_notice())
                         || agent.session.is_hub_unreachable(services.links));
@@ -217,6 +217,19 @@ impl Condition {
             return Err(ApiError::new(ErrorCode::NeedsSecret, message));
         }
         if self.is_signed(agent) {
+            // `cosigner_count` has reached the threshold, so `AgentInfo` would look like a confirmation.
+            if matches!(self, Self::Rotated { is_emergency: true, .. })
+                && agent.controller.has_permit()
+                && !agent.controller.has_confirmed_permit()
+            {
+                let message = format!(
+                    "the rotation of agent {:?} is unconfirmed, and the node keeps trying: {} cosigners \
+                     store it, but it needs more while the home hub may lack the group's last change",
+                    agent.name(),
+                    agent.controller.cosigner_count,
+                );
+                return Err(ApiError::new(ErrorCode::Timeout, message));
+            }
             return Ok(services.describe_agent(agent));
         }
         let reason = agent.explain_wait(services.links);

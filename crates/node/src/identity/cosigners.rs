@@ -55,7 +55,7 @@ struct Replication {
 
 impl Replication {
     /// A home hub that has missed the group's change would use the previous quorums with a restored
-    /// cosigner. So until it has settled the change, the previous threshold must store `tip` too.
+    /// cosigner. So until it has settled the change, only the previous threshold confirms `tip`.
     fn covers_home_version(&self, context: &Context) -> bool {
         self.has_home_settled
             || context.federation.get_group(self.home).is_none_or(|group| {
@@ -375,11 +375,14 @@ impl Identity {
         let cosigner_count = replication.storing_cosigners.len();
         let is_removed = context.federation.get_hub(home).is_none();
         let has_quorum = (cosigner_count >= group.threshold()
-            && replication.covers_home_version(context)
             && replication.current_cosigners.len() >= group.read_quorum())
             || (is_removed && cosigner_count >= count_remaining_cosigners(context, &group));
-        if has_quorum {
+        let is_confirmed = replication.covers_home_version(context);
+        if has_quorum && is_confirmed {
             self.cosigners.replications.swap_remove(&id);
+        } else if has_quorum {
+            // The requests are repeated, and each further permit needs a new read quorum.
+            replication.current_cosigners.clear();
         }
         if is_removed && self.keys.may_have_moved(context, id) {
             return;
@@ -394,7 +397,8 @@ impl Identity {
             && controller.departure().is_none()
             && !controller.is_taking_over();
         if has_quorum && !needs_inquiry && !controller.is_blocked() {
-            controller.grant_permit(SigningPermit::new(home, tip));
+            let is_confirmed = is_confirmed || controller.has_confirmed_permit();
+            controller.grant_permit(SigningPermit::new(home, tip).with_confirmation(is_confirmed));
             self.sessions.schedule_first(id);
             context.emit(Event::AgentStatusChanged { agent: id });
         }

@@ -302,7 +302,7 @@ impl Identity {
         let controller = &mut self.keys[id];
         let departure = controller.departure()?;
         let is_removed = context.federation.get_group(departure.hub).is_none();
-        let is_stored = controller.has_permit() || is_removed;
+        let is_stored = controller.has_confirmed_permit() || is_removed;
         if !is_stored {
             self.cosigners.submit_tip(context, controller);
         }

@@ -15,18 +15,31 @@ use super::Controller;
 pub struct SigningPermit {
     group: HubId,
     pub(super) tip: Tip,
+    /// False while the home hub may use an earlier group version, whose threshold lacks `tip`.
+    is_confirmed: bool,
 }
 
 impl SigningPermit {
     pub(in crate::identity) fn new(group: HubId, tip: Tip) -> Self {
-        Self { group, tip }
+        Self { group, tip, is_confirmed: true }
+    }
+
+    pub(in crate::identity) fn with_confirmation(self, is_confirmed: bool) -> Self {
+        Self { is_confirmed, ..self }
     }
 }
 
 impl Controller {
     /// A permit lapses when the latest tip or the group changes.
     pub fn has_permit(&self) -> bool {
-        self.permit == Some(SigningPermit::new(self.witness_group(), self.latest_key_state().tip))
+        self.permit.as_ref().is_some_and(|permit| {
+            (permit.group, permit.tip) == (self.witness_group(), self.latest_key_state().tip)
+        })
+    }
+
+    /// Whether the permit also shows that the latest tip survives the restore of a cosigner.
+    pub fn has_confirmed_permit(&self) -> bool {
+        self.has_permit() && self.permit.as_ref().is_some_and(|permit| permit.is_confirmed)
     }
 
     pub fn discard_permit(&mut self) {

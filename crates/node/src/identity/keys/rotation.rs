@@ -203,8 +203,9 @@ impl Controller {
 
     /// Whether an event is yet to be signed, or to be stored by the group.
     pub fn is_rotating(&self) -> bool {
-        let is_tip_stored =
-            self.is_tip_acknowledged() || self.has_permit() || self.key_state().is_retired();
+        let is_tip_stored = self.is_tip_acknowledged()
+            || self.has_confirmed_permit()
+            || self.key_state().is_retired();
         !self.is_blocked()
             && (self.has_pending_rotation() || self.departure().is_some() || !is_tip_stored)
     }

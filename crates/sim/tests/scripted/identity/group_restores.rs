@@ -515,6 +515,65 @@ fn rotation_under_a_version_that_the_home_hub_missed_survives_one_restore() {
     assert_ne!(get_noticed_number(&mut simulation, &alice), Some(0));
 }
 
+/// Rotates `agent` after a removal that reaches only hubs 1 and 2, and returns the command's result.
+fn rotate_after_missed_removal(
+    simulation: &mut Simulation,
+    agent: &Agent,
+    is_node_running: bool,
+) -> Result<AgentInfo, ApiError> {
+    if is_node_running {
+        simulation.start_host(NODE);
+        simulation.wait_for_state(agent, AgentState::Attached);
+    }
+    simulation.stop_host(Host::Node(1), StopKind::Graceful);
+    simulation.partition_hosts(&[Host::Hub(1), Host::Hub(2), NODE], &list_hubs(&[0, 3, 4]));
+    let base = simulation.federation().file().clone();
+    publish_change(simulation, 1, &base, FederationChange::RemoveHubs(vec!["hub4".into()]));
+    simulation.run_for(WAIT);
+    if !is_node_running {
+        simulation.start_host(NODE);
+    }
+    simulation.run_for(5 * SECOND);
+    let rotation = simulation.submit_rotation(agent, EMERGENCY);
+    match simulation.wait_for_reply(rotation) {
+        Some(zoweave_node::Reply::Agents(mut results)) => results.remove(0),
+        reply => panic!("unexpected reply {reply:?}"),
+    }
+}
+
+#[test]
+fn rotation_under_a_version_that_the_home_hub_missed_is_signed_and_reported_as_unconfirmed() {
+    for is_node_running in [false, true] {
+        let (mut simulation, alice, _) = start_with_stopped_owner(5);
+        let result = rotate_after_missed_removal(&mut simulation, &alice, is_node_running);
+        let info = simulation.get_agent_info(&alice);
+        assert_eq!((info.tip.sequence_number, info.cosigner_count), (1, 2), "{is_node_running}");
+        let error = result.unwrap_err();
+        assert_eq!(error.code, ErrorCode::Timeout);
+        assert!(error.to_string().contains("unconfirmed"), "{error}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 4.6: the revoked key has a notice")]
+fn unconfirmed_rotation_with_two_holders_survives_one_restore() {
+    let (mut simulation, alice, _) = start_with_stopped_owner(5);
+    let backups = take_backups(&mut simulation, &[1], true);
+    rotate_after_missed_removal(&mut simulation, &alice, false).unwrap_err();
+    let info = simulation.get_agent_info(&alice);
+    assert_eq!((info.tip.sequence_number, info.cosigner_count), (1, 2));
+    simulation.stop_host(NODE, StopKind::Kill);
+    simulation.hosts().for_each(|peer| simulation.cut_links(Host::Hub(2), peer));
+    simulation.stop_host(Host::Hub(2), StopKind::Kill);
+    restore_together(&mut simulation, &backups);
+    simulation.run_for(simulation.settings().notice_ttl);
+    assert_ne!(
+        get_noticed_number(&mut simulation, &alice),
+        Some(0),
+        "bug 4.6: the revoked key has a notice"
+    );
+}
+
 /// Removes the last two hubs from all groups, in versions that reach only `present_hubs`. Returns
 /// what `federation publish` would refuse for the group of hub 0.
 fn remove_two_cosigners(simulation: &mut Simulation, present_hubs: &[usize]) -> Vec<UnsafeStep> {
