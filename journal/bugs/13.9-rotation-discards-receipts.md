@@ -19,6 +19,7 @@ The rotation revokes the key of the receipt in the sender's mailbox. The fix of 
 
 After a rotation, the node seals the receipts of the agent's unexpired deliveries again (`inbox/receipt_resealing.rs`). The rotation's reply and a
 graceful stop wait for that, as for messages. A page is queued only once all other receipts have left.
+Each page counts as progress. At first only messages did, so the wait for receipts ended after 5 s (`rotation_waits_for_receipts_over_a_slow_link`).
 
 No hub tells a node whether a receipt has arrived. Repeating all would take 8.6 million receipts for each rotation at 100 messages a second,
 so the scan ends after 4,096 records. It visits the senders round-robin. Receipts of failures are omitted, since each would add up to three entries to the
@@ -43,3 +44,5 @@ Up to 4,096 receipts for each rotation, recovery or move of an agent. The effect
 
 An offline sender still gets `expired` with `may_have_been_processed` if its recipient rotates and then stays stopped until the expiry, and
 the message had failed there, the recipient has over 4,096 records of finished messages, or its process ended before it could repeat the receipts.
+
+The wait also ends once no page has left for 5 s. With 24,000 receipts in the simulator, that happened on a link of 80 kB/s, but not of 300 kB/s.

@@ -31,3 +31,4 @@ In `crates/sim/tests/scripted/messaging/clock_errors.rs`: `idle_time_before_a_re
 ## Cost
 
 One small write and sync in each interval, at an otherwise idle node with pending messages or open tasks.
+With syncs of 15 s and a pending message, an agent query took 14 to 27 s, where it had no delay before.

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::ops::Bound;
 
 use zoweave_protocol::collections::{HashMap, HashSet};
-use zoweave_protocol::{AgentId, MessageId};
+use zoweave_protocol::{AgentId, Instant, MessageId};
 use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::build_outcome_receipt;
@@ -26,6 +26,7 @@ pub struct ReceiptResealing {
     /// The rotated agents whose receipts have not all been transmitted.
     unfinished_agents: HashSet<AgentId>,
     scans: HashMap<AgentId, Scan>,
+    last_page_time: Option<Instant>,
 }
 
 struct Scan {
@@ -54,6 +55,11 @@ impl ReceiptResealing {
 
     pub fn is_unfinished(&self, agent: AgentId) -> bool {
         self.unfinished_agents.contains(&agent)
+    }
+
+    /// Scans run one at a time, so any agent's page is progress for an unfinished `agent`.
+    pub fn get_progress_time(&self, agent: AgentId) -> Option<Instant> {
+        self.last_page_time.filter(|_| self.is_unfinished(agent))
     }
 
     /// Queues one page of receipts once all earlier ones have left. Returns whether to call again.
@@ -86,6 +92,7 @@ impl ReceiptResealing {
             }
         }
         scan.remaining_row_count -= rows.len();
+        self.last_page_time = Some(services.now().monotonic);
         for (key, finished) in rows {
             // The receipt of a failure would take further space in the session log.
             if finished.result.is_ok() && finished.expires_at > services.steady_time() {

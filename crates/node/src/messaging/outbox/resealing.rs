@@ -88,6 +88,9 @@ impl Outbox {
             if std::mem::replace(&mut backlog.position_sum, position_sum) != position_sum {
                 backlog.progressed_at = now;
             }
+            if let Some(time) = receipts.get_progress_time(agent) {
+                backlog.progressed_at = backlog.progressed_at.max(time);
+            }
             // A detach can lose unanswered copies, and the next attach starts again.
             let state = match is_attached {
                 true if backlog.streams.is_empty() && !receipts.is_unfinished(agent) => {

@@ -366,11 +366,11 @@ impl Tasks {
         self.open.range((agent, TaskId::MIN)..=(agent, TaskId::MAX)).map(|(key, _)| *key)
     }
 
-    /// Returns whether any agent of this node has an open task with `peer`.
     pub fn has_open_tasks(&self) -> bool {
         !self.open.is_empty()
     }
 
+    /// Returns whether any agent of this node has an open task with `peer`.
     pub fn has_open_task_with(&self, peer: AgentId) -> bool {
         self.by_peer.range((peer, 0, MIN_KEY)..(peer, u64::MAX, MIN_KEY)).next().is_some()
     }
