@@ -45,4 +45,4 @@ Up to 4,096 receipts for each rotation, recovery or move of an agent. The effect
 An offline sender still gets `expired` with `may_have_been_processed` if its recipient rotates and then stays stopped until the expiry, and
 the message had failed there, the recipient has over 4,096 records of finished messages, or its process ended before it could repeat the receipts.
 
-The wait also ends once no page has left for 5 s. With 24,000 receipts in the simulator, that happened on a link of 80 kB/s, but not of 300 kB/s.
+The wait also ends once no page has left for 5 s. With 24,000 receipts in the simulator, that happened on a link of 80 kB/s (an expected failure), but not of 300 kB/s.

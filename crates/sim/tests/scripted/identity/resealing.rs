@@ -127,19 +127,31 @@ fn resealed_receipts_advance_no_state_version() {
 
 #[test]
 fn rotation_waits_for_receipts_over_a_slow_link() {
+    check_wait_for_receipts(300_000);
+}
+
+#[test]
+#[should_panic(expected = "bug 13.9: the wait ended")]
+fn rotation_waits_for_receipts_over_a_very_slow_link() {
+    check_wait_for_receipts(80_000);
+}
+
+fn check_wait_for_receipts(bytes_per_second: u64) {
     let (mut simulation, alice, _) = start_with_agents();
     for index in 0..6 {
         let recipient = simulation.create_agent(1, &format!("recipient{index}"));
         let messages = [(); 4000].map(|()| simulation.send_message(&alice, &recipient, ""));
         simulation.assert_delivered(messages[messages.len() - 1]);
     }
-    simulation.set_bandwidth(Host::Node(1), Host::Hub(1), 300_000);
+    simulation.set_bandwidth(Host::Node(1), Host::Hub(1), bytes_per_second);
     let start = simulation.now();
 
     let command = build_rotation_of_all(RotateRequest::default(), 6 * WAIT);
     let results: BatchResults<AgentInfo> = simulation.call_node(1, command);
 
-    results.into_iter().for_each(|result| assert_eq!(result.unwrap().wait_reason, None));
+    for result in results {
+        assert_eq!(result.unwrap().wait_reason, None, "bug 13.9: the wait ended");
+    }
     let duration = simulation.now().duration_since(start);
     assert!(duration > 8 * SECOND, "the wait ended after only {duration:?}");
 }
