@@ -1,6 +1,6 @@
 # 35.8 The iteration of a completed task waits until its deadline after the worker's restore
 
-State: fixed
+State: open
 
 ## Found by
 
@@ -18,15 +18,18 @@ them in `unread_count`. A handle yields the stored result only once at most one 
 
 ## Fix
 
-For a task with a stored result, `describe_task` counts the other unclaimed updates from before the worker's fence in `expired_count`,
-and not in `unread_count`. A handle reports their loss once, and then yields the result.
+`173b6928` counted such updates as lost. It was undone, because it also skipped updates that the worker's backup held
+([45.1](45.1-handle-skips-resealed-updates.md)). The requester's node cannot tell whether new copies will arrive, so a fix needs a statement from the worker.
 
 ## Tests
 
-In `tests/regressions/test_task_identity.py`:
+In `tests/regressions/test_task_identity.py`, expected to fail:
 `test_iteration_of_a_completed_task_ends_after_its_workers_restore`.
 
 ## Cost
 
-A query of such a task reads the row of each unclaimed update, if its worker has ever recovered. If the worker's backup holds the
-updates, they count as lost until their new copies arrive, and a handle that queries then reports them as lost.
+None.
+
+## Remaining
+
+If a worker's node is restored while its completed task has two or more unclaimed updates, iterating a resumed handle waits until the task's deadline.

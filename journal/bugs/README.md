@@ -14,6 +14,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [34.5](34.5-failover-hides-cancellation.md) A canceled task starts after a failover
 - [34.7](34.7-restore-at-upgrade-fails-mail.md) A restore during the upgrade from 0.1 fails the waiting mail
 - [34.9](34.9-upgrade-waits-for-absent-hub.md) The upgrade from 0.2 stops all groups while one of six hubs is down
+- [35.8](35.8-revoked-updates-stall-resumed-task.md) The iteration of a completed task waits until its deadline after the worker's restore
 - [38.1](38.1-slow-clock-delays-expiry.md) A node that starts with a slow clock reports an expiry late
 - [39.1](39.1-hub-restore-fails-crashed-nodes-mail.md) One hub's restore fails the waiting mail of a node that only crashed
 - [39.2](39.2-other-backup-breaks-order.md) A message from another backup arrives after later ones
@@ -320,7 +321,6 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [35.1](35.1-deferred-input-is-skipped.md) A task completes with a gap in its input
 - [35.4](35.4-answered-question-takes-next-answer.md) An answered question in the MCP inbox takes the next answer
 - [35.5](35.5-mcp-input-closes-unread-question.md) A model's input closes a question that it has not read
-- [35.8](35.8-revoked-updates-stall-resumed-task.md) The iteration of a completed task waits until its deadline after the worker's restore
 - [35.9](35.9-rejected-message-blocks-stream-after-restore.md) After a restore, a rejected message blocks its offline sender's next one
 - [35.10](35.10-mcp-answers-question-of-discarded-query.md) The model's answer goes to a question in a discarded `get_task` result
 - [36.1](36.1-relay-drops-read-of-new-member.md) A primary drops the read of a member that it does not know yet
@@ -336,3 +336,4 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [42.3](42.3-mcp-answer-reaches-next-task.md) A model's answer for an ended task reaches the next task with its key
 - [43.1](43.1-receipt-blocks-acting-primarys-removal.md) A receipt for a removed hub blocks the removal of its former acting primary
 - [44.1](44.1-skipped-answers-deadlock-server.md) Settling skipped answers can deadlock the Rust server
+- [45.1](45.1-handle-skips-resealed-updates.md) A handle skips the updates that a restored worker seals again

@@ -27,6 +27,7 @@ from test_question_binding import get_question_text
 from test_reused_task_keys import (
     KEY_RETENTION_SECONDS,
     advance_clocks,
+    expect_bug,
     open_library_agent,
     receive_request,
 )
@@ -223,7 +224,7 @@ def test_repeated_a2a_message_does_not_revive_a_restored_task(tmp_path, repeats_
         assert_promise(get_failure_reason(task) == "peer_restored", task)
 
 
-@pytest.mark.parametrize("is_restored", [True, False])
+@pytest.mark.parametrize("is_restored", [expect_bug("35.8", True), False])
 def test_iteration_of_a_completed_task_ends_after_its_workers_restore(cluster, is_restored):
     node, peer, task = start_task(cluster)
     backup = peer.create_backup()

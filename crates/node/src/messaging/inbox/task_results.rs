@@ -21,7 +21,7 @@ use crate::messaging::tasks::{self, LostUpdates, Task, TaskKey, change_lost_upda
 impl Inbox {
     pub fn describe_task(
         &self,
-        services: &mut Services,
+        services: &Services,
         key: TaskKey,
         task: &Task,
     ) -> Result<Box<TaskDetails>, ApiError> {
@@ -34,37 +34,17 @@ impl Inbox {
         })?;
         let (result, question) =
             if task.state.is_terminal() { (message, None) } else { (None, message) };
-        let revoked_count = (result.as_ref())
-            .map_or(0, |result| self.count_revoked_updates(services, stream, result.id));
-        let mut info = task.describe_task(services.store(), key);
-        info.expired_count += revoked_count as u64;
-        let unread_count = self.task_routes.count_unclaimed(stream) - revoked_count;
+        let unread_count = self.task_routes.count_unclaimed(stream);
         let claimed_count = self.task_routes.iter_claimed(stream).count();
         let has_owner = self.task_routes.is_owned(stream);
-        Ok(Box::new(TaskDetails { info, result, question, unread_count, claimed_count, has_owner }))
-    }
-
-    /// Counts the unclaimed updates, apart from `result_id`, whose key a recovery of their sender has
-    /// revoked. Unless the sender's backup holds them, they stay unclaimable until they expire.
-    fn count_revoked_updates(
-        &self,
-        services: &mut Services,
-        stream: TaskStream,
-        result_id: MessageId,
-    ) -> usize {
-        let sender = stream.to_message_key(result_id).sender;
-        let fence = services.pins.get_peer(services.context, sender).map_or(0, |peer| peer.fence);
-        if fence == 0 {
-            return 0;
-        }
-        let is_revoked = |key| {
-            self.get_unfinished(services.store(), key).is_some_and(|message| {
-                message.copy.sender_tip.sequence_number < fence
-                    && !belongs_to_other_task(services, key, &message)
-            })
-        };
-        let updates = self.task_routes.iter_unclaimed(stream);
-        updates.filter(|(key, _)| key.id != result_id && is_revoked(*key)).count()
+        Ok(Box::new(TaskDetails {
+            info: task.describe_task(services.store(), key),
+            result,
+            question,
+            unread_count,
+            claimed_count,
+            has_owner,
+        }))
     }
 
     /// Deletes the body of a finished message, unless its task refers to it.

@@ -37,7 +37,7 @@ pub(super) struct TaskRoutes {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum UpdateStatus {
+enum UpdateStatus {
     InStream,
     AwaitingOwner,
     Claimed,
@@ -78,10 +78,7 @@ impl TaskRoutes {
             .map(move |(&(_, _, id), _)| stream.to_message_key(id))
     }
 
-    pub fn iter_unclaimed(
-        &self,
-        stream: TaskStream,
-    ) -> impl Iterator<Item = (InboxKey, UpdateStatus)> {
+    fn iter_unclaimed(&self, stream: TaskStream) -> impl Iterator<Item = (InboxKey, UpdateStatus)> {
         (self.updates.range(build_range(stream, 0)))
             .map(move |(&(_, _, id), &status)| (stream.to_message_key(id), status))
             .filter(|(_, status)| *status != UpdateStatus::Claimed)
