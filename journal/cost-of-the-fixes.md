@@ -1,9 +1,10 @@
 # The cost of the fixes in 0.3
 
-The fixes between `79adbac` (release 0.2) and `5c075a84` raise the hubs' CPU time per message by 55 to 101%, and the nodes' by 23 to 25%.
-**The longest wait in a hub's outage missed the required 2 s in one run of three**, with 3.3 s, while the host was short of CPU.
-**Unaffected traffic in that scenario misses its p99 of 100 ms in every run.**
-The fixes stay, and nothing was optimized. Commits after `d19ebc0c` were not measured. The earlier measurements at `630ba1a` follow those at `5c075a84`.
+The last commit measured is `9fbe4284`. The fixes between `79adbac` (release 0.2) and it raise the hubs' CPU time per message by 26 to 66%, and the nodes' by up to 32%.
+Earlier commits, against faster runs of 0.2, showed up to 101% for the hubs.
+**The longest wait in a hub's outage missed the required 2 s in two runs of three**, with 4.1 and 3.1 s, and **revocation missed its p99 of 150 ms** in the same two, while the host was short of CPU.
+**Unaffected traffic in both scenarios misses its p99 of 100 ms in every run.**
+The fixes stay, and nothing was optimized. The earlier measurements, at `5c075a84`, `d19ebc0c` and `630ba1a`, follow those at `9fbe4284`.
 
 ## Method
 
@@ -13,10 +14,73 @@ Each commit ran with its own lab and checker. The scenario files are the same in
 cargo build --release --locked --workspace --bin zoweave --bin zoweave-lab
 taskset -c 0-7 target/release/zoweave-lab run scenarios/two-hubs.toml --report two-hubs.json
 taskset -c 0-7 target/release/zoweave-lab run scenarios/hub-outage.toml --report hub-outage.json
+taskset -c 0-7 target/release/zoweave-lab run scenarios/benchmarks/emergency-rotations.toml --report emergency-rotations.json
 ```
 
 The virtual machine had 32 AMD EPYC cores, 128 GiB and no other work; its host had other tenants. The commits alternated, three times each, without a warm-up.
 A cell lists every run in order, and a ratio compares medians. CPU per message is `resources.KIND.cpu_seconds` divided by the scheduled messages of all traffic.
+
+## Three scenarios at `9fbe4284`
+
+Each run executed the three scenarios one after the other. All 18 executions passed, and delivered every message. The scenarios' checks do not limit latency.
+The host was short of CPU during the second and third runs of both commits. No run was repeated, and the medians include them, so the ratios are imprecise.
+
+| Figure | `79adbac` | `9fbe4284` |
+|---|---|---|
+| The virtual CPUs' wait for the host's, over the three scenarios, s | 2.6, 70, 27 | 0.6, 73, 66 |
+
+### `two-hubs`, 16,842 messages
+
+| Figure | `79adbac` | `9fbe4284` | Ratio |
+|---|---|---|---|
+| `latency_ms.p50` | 6.85, 5.32, 7.52 | 8.42, 10.1, 8.58 | 1.3 |
+| `latency_ms.p99` | 17.4, 8.97, 16.5 | 15.3, 19.3, 14.1 | 0.9 |
+| `latency_ms.max` | 41.6, 35.9, 43.9 | 40.5, 49.7, 38.0 | 1.0 |
+| `handler_latency_ms.p50` | 4.53, 3.52, 4.94 | 6.37, 7.59, 6.51 | 1.4 |
+| `handler_latency_ms.p99` | 11.4, 6.31, 11.7 | 12.2, 15.2, 11.2 | 1.1 |
+| Hubs' CPU per message, ms | 0.93, 0.81, 0.92 | 1.52, 1.57, 1.50 | 1.66 |
+| Nodes' CPU per message, ms | 1.88, 1.54, 1.86 | 1.77, 1.91, 1.74 | 0.95 |
+| Peak memory of both hubs, MB | 77.3, 76.4, 76.4 | 77.1, 75.7, 75.9 | 0.99 |
+| Peak memory of all nodes, MB | 101, 100, 97.6 | 106, 107, 107 | 1.07 |
+
+The hubs' CPU per message is about that of `5c075a84`. The ratios are lower than there because `79adbac` ran slower this time.
+
+### `hub-outage`, 116,069 messages
+
+| Figure | `79adbac` | `9fbe4284` | Ratio |
+|---|---|---|---|
+| `to-hub`, `latency_ms.max` | 519, 279, 613 | 1,150, 3,680, 2,850 | 5.5 |
+| `from-hub`, `latency_ms.max` | 435, 241, 664 | 1,080, 4,000, 3,110 | 7.1 |
+| `background`, `latency_ms.max` | 481, 255, 673 | 1,090, 4,110, 2,760 | 5.7 |
+| `tasks`, `latency_ms.max` | 469, 237, 578 | 1,030, 3,300, 2,620 | 5.6 |
+| Unaffected traffic (`control`), `latency_ms.p50` | 8.81, 7.80, 8.49 | 156, 389, 332 | 39 |
+| Its `latency_ms.p99` | 44.5, 25.5, 165 | 468, 920, 933 | 21 |
+| Its `latency_ms.max` | 166, 50.7, 664 | 739, 1,310, 1,340 | 7.9 |
+| Hubs' CPU per message, ms | 1.97, 1.89, 1.94 | 2.76, 2.35, 2.44 | 1.26 |
+| Nodes' CPU per message, ms | 2.57, 2.44, 2.53 | 3.04, 3.42, 3.35 | 1.32 |
+| Peak memory of all hubs, GB | 1.09, 1.14, 1.07 | 1.00, 0.98, 1.00 | 0.92 |
+| Peak memory of all nodes, GB | 3.39, 3.38, 3.37 | 3.52, 3.53, 3.52 | 1.04 |
+
+The first run of `9fbe4284` resembles the two undisturbed runs of `5c075a84`, and the other two resemble its disturbed one.
+That suggests the host as the cause of the waits above 2 s, but one undisturbed run does not prove it. `79adbac` stayed below 0.7 s in every run.
+The first pair of runs alone gives CPU ratios of 1.40 for the hubs and 1.18 for the nodes.
+
+### `benchmarks/emergency-rotations`, 105,956 messages
+
+| Figure | `79adbac` | `9fbe4284` | Ratio |
+|---|---|---|---|
+| `revocation_ms.p99` | 16.3, 33.5, 21.8 | 89.7, 159, 185 | 7.3 |
+| `background`, `latency_ms.p99` | 21.3, 190, 26.5 | 223, 388, 557 | 15 |
+| `from-compromised`, `latency_ms.p99` | 21.4, 219, 30.1 | 256, 511, 669 | 17 |
+| Unaffected traffic (`control`), `latency_ms.p50` | 8.23, 10.5, 9.89 | 51.7, 110, 164 | 11 |
+| Its `latency_ms.p99` | 22.3, 204, 28.4 | 221, 372, 473 | 13 |
+| Its `latency_ms.max` | 65.0, 474, 59.8 | 397, 529, 660 | 8.1 |
+| Hubs' CPU per message, ms | 2.05, 2.17, 2.22 | 3.68, 3.45, 3.23 | 1.59 |
+| Nodes' CPU per message, ms | 2.73, 2.93, 2.94 | 3.12, 3.35, 3.49 | 1.14 |
+| Peak memory of all hubs, GB | 1.02, 1.02, 1.03 | 1.00, 0.99, 0.93 | 0.97 |
+| Peak memory of all nodes, GB | 3.36, 3.35, 3.35 | 3.50, 3.49, 3.51 | 1.04 |
+
+The first pair of runs alone gives CPU ratios of 1.80 for the hubs and 1.15 for the nodes.
 
 ## `two-hubs` at `5c075a84`
 
