@@ -38,4 +38,5 @@ used first. This follows from the code. There was no time for a test or a fix.
 
 The response to the repetition itself shows the agent's state. The failure shows from the next call on.
 
-If the connector's own node is restored to before the marker, a repeated first message, or a new task with the same id, shows as unfinished, and as failed with `restored` once the gateways restart. An independent model saw that; it has no test.
+If the connector's own node is restored to before the marker, a repeated first message, or a new task with the same id, shows as unfinished, and as failed with `restored` once the gateways restart. An independent model saw that.
+`test_a2a_task_keeps_its_state_when_a_restored_nodes_connector_restarts` in the same file shows it for the repeated message, and is expected to fail.

@@ -34,3 +34,5 @@ None.
 A Python or TypeScript handle that has used an idempotency key cannot await another process's later message with that key:
 `wait_for_outcome` means its own. Following the listing there would give the caller of `submit` another message's outcome, which was bug 26.3.
 The call is the same for both meanings, so only a new argument could fix it. That was not attempted.
+
+`test_library_awaits_a_listed_message_of_another_process[report]` in the same file shows it, and is expected to fail.

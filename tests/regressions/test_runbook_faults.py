@@ -67,6 +67,29 @@ def test_token_that_was_revoked_before_the_upgrade_stays_revoked(cluster, releas
     assert_promise(get_status() == 401, f"the revoked token gets status={get_status()}")
 
 
+@pytest.mark.known_bug("34.4")
+@pytest.mark.parametrize("is_named", [False, True])
+def test_token_that_0_1_revoked_stays_revoked_without_an_inventory(cluster, is_named):
+    select_release(cluster, "0.1")
+    node, peer, *_ = start_pair(cluster)
+    token = run_token_command(node, *(["--create", "leaked"] if is_named else []))
+    snapshot = snapshot_directory(node)
+    run_token_command(node, *(["--revoke", "leaked"] if is_named else ["--reset"]))
+
+    def get_status():
+        return node.send_request("/v1/inbox/dead-letters", token=token)[0]
+
+    wait_until(lambda: get_status() == 401, "0.1 refuses the token", 90)
+    # A named token returns only if the node's upgrade follows its restore.
+    upgrade_processes(cluster, [peer] if is_named else [node, peer])
+
+    restore_directory(node, snapshot)
+    node.start()
+
+    wait_until(lambda: get_status() != 503, "the node has verified its tokens", 120)
+    assert_promise(get_status() == 401, f"the revoked token gets status={get_status()}")
+
+
 @pytest.mark.parametrize("release", [None, mark_known_bug("34.7", "0.1")])
 def test_restore_during_the_upgrade_fails_no_waiting_mail(cluster, release):
     select_release(cluster, release)

@@ -203,6 +203,25 @@ def test_library_cancels_a_listed_message_of_another_process(cluster, second_key
     assert_promise(node.get_outcome(message)["state"] == "failed", error)
 
 
+@pytest.mark.parametrize("second_key", [expect_bug("35.7", "report"), "other"])
+def test_library_awaits_a_listed_message_of_another_process(cluster, second_key):
+    node, peer, address = start_pair(cluster, clock_offset_file="clock-offset")
+    agent = open_library_agent(node, "alice")
+    message_id = agent.submit(address, "first", ttl=60, idempotency_key="report")
+    assert peer.receive_texts(60_000) == ["first"]
+    agent.wait_for_outcome(message_id)
+    advance_clocks(cluster, KEY_RETENTION_SECONDS + 10)
+    message = node.send_message("alice", address, "second", idempotency_key=second_key)
+    [pending] = agent.list_pending_messages()
+    node.call_api(f"/v1/agents/alice/messages/{message['id']}", method="DELETE")
+    error = None
+    try:
+        agent.wait_for_outcome(pending["id"])
+    except (zoweave.ApiError, zoweave.DeliveryError) as cause:
+        error = cause
+    assert_promise(getattr(error, "reason", None) == "canceled", repr(error))
+
+
 @pytest.mark.parametrize("repeats_message", [True, False])
 def test_repeated_a2a_message_does_not_revive_a_restored_task(tmp_path, repeats_message):
     with run_node_pair() as (alice_node, bob_node), ExitStack() as stack:
@@ -222,6 +241,31 @@ def test_repeated_a2a_message_does_not_revive_a_restored_task(tmp_path, repeats_
             deployment.call_method("SendMessage", message)
         task = deployment.get_task()
         assert_promise(get_failure_reason(task) == "peer_restored", task)
+
+
+@pytest.mark.known_bug("35.3")
+def test_a2a_task_keeps_its_state_when_a_restored_nodes_connector_restarts(tmp_path):
+    with run_node_pair() as (alice_node, bob_node), ExitStack() as stack:
+        deployment = Deployment(stack, alice_node, bob_node)
+        alice_node.copy_data_to(tmp_path / "backup")
+        message = build_message("INPUT_REQUIRED")
+        message["message"]["messageId"] = "first"
+        deployment.start_connector()
+        deployment.call_method("SendMessage", message)
+        wait_until(lambda: list_task_states(bob_node).count("submitted") == 1, "the marker", 90)
+        stop_process(deployment.connector)
+        stop_process(deployment.exposer)
+        restore_node(deployment, alice_node, tmp_path / "backup")
+        deployment.start_exposer()
+        deployment.start_connector()
+        deployment.call_method("SendMessage", message)
+        reasons = [get_failure_reason(deployment.get_task())]
+        stop_process(deployment.connector)
+        stop_process(deployment.exposer)
+        deployment.start_exposer()
+        deployment.start_connector()
+        reasons.append(get_failure_reason(deployment.get_task()))
+        assert_promise(reasons[0] == reasons[1], f"before and after the restart: {reasons=}")
 
 
 @pytest.mark.parametrize("is_restored", [expect_bug("35.8", True), False])
