@@ -42,3 +42,6 @@ A hub that is added again with other cosigners can still sign a revoked key if e
 has left or lost it, or if neither the hub nor a peer supplies a version that lists its former group. Hubs do not exchange version 1.
 
 The session log of a failover before the removal is not merged. This follows from the code, and no test shows an effect.
+
+The case `(5, 'cosigners')` of `test_hub_that_is_added_again_signs_no_revoked_key` empties the store of every former cosigner, and
+is expected to fail.

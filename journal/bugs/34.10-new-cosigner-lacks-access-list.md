@@ -36,3 +36,6 @@ group's backup, and nothing deletes those copies.
 Restoring a stopped node's directory and its home hub can still lift blocks if that hub was down while most of its cosigners were
 replaced. Cosigners cannot forward a list, since its rows name no group, and `publish` does not wait for the home hub's transfer.
 There was no time to attempt that.
+
+`test_cosigners_replaced_without_the_home_hub_return_the_access_list` in `tests/regressions/test_hub_removal.py` shows it with all
+five cosigners replaced. That case is expected to fail.

@@ -37,3 +37,5 @@ While a hub stores envelopes for a removed hub, it scans them about once a minut
 If an agent moves only after `--abandon-agents` has removed its hub, the mail that other hubs store for it arrives only if its
 sender returns. The former cosigners do not store that move. Until the mail expires, removing its holder needs `--abandon-mail`,
 although the error advises starting the removed hub. There was no time to attempt this case.
+
+The case `before_move` of `test_stored_mail_follows_a_move_from_a_removed_hub` shows the undelivered mail, and is expected to fail.

@@ -50,9 +50,20 @@ def wait_for_stored_envelope(hub):
     wait_until(has_waiting_envelope, f"{hub.name} stores an envelope for another hub")
 
 
-@pytest.mark.parametrize(("new_hub_count", "is_emptied"), [(0, False), (5, False), (5, True)])
-def test_hub_that_is_added_again_signs_no_revoked_key(cluster, new_hub_count, is_emptied):
-    old_hub, *other_hubs = cluster.start_hubs(7, clock_offset_file="clock-offset")
+@pytest.mark.parametrize(
+    "scenario",
+    [(0, None), (5, None), (5, "home"), mark_known_bug("34.1", (5, "cosigners"))],
+    ids=str,
+)
+def test_hub_that_is_added_again_signs_no_revoked_key(cluster, scenario):
+    new_hub_count, emptied_role = scenario
+    hub_count = 14 if emptied_role == "cosigners" else 7
+    old_hub, *other_hubs = cluster.start_hubs(hub_count, clock_offset_file="clock-offset")
+    new_hub = other_hubs[0]
+    if emptied_role == "cosigners":
+        # An emptied member of the group of new_hub would recover the revocation from that group.
+        groups = {hub: {hub, *cluster.list_cosigners(hub)} for hub in cluster.hubs}
+        new_hub = next(hub for hub in other_hubs if groups[hub].isdisjoint(groups[old_hub]))
     node = cluster.start_node("node", old_hub)
     node.stop()
     node.set_clock_offset(PAST_OFFSET_MS)
@@ -63,16 +74,21 @@ def test_hub_that_is_added_again_signs_no_revoked_key(cluster, new_hub_count, is
     (copy.directory / "secrets/rotation.secret").unlink()
     old_hub.stop()
     node.start().wait_until_ready()
-    move_agents(node, "--all", other_hubs[0])
+    move_agents(node, "--all", new_hub)
     node.run_command(*KEEP_SECRET)
+    former_cosigners = cluster.list_cosigners(old_hub)
     cluster.publish_change("remove-hub", old_hub.name)
     node.stop()
     restart_with_clock_offset(other_hubs, 0)
     if new_hub_count:
         # They cosign for no group, so they become the cosigners of the next hub that is added.
         add_hubs(cluster, [cluster.create_hub() for _ in range(new_hub_count)])
-    if is_emptied:
+    if emptied_role == "home":
         old_hub.restore_backup(None)
+    elif emptied_role == "cosigners":
+        for hub in former_cosigners:
+            hub.restore_backup(None)
+            hub.start().wait_until_ready(180)
 
     add_hubs(cluster, [old_hub])
     copy.start().wait_for_state("alice", "attached", "conflict", "needs_secret", is_required=False)
@@ -146,8 +162,8 @@ def test_cancellation_in_a_mailbox_prevents_the_offer_after_a_failover(cluster, 
     assert_promise("request" not in texts, f"the canceled task was offered: texts={texts}")
 
 
-@pytest.mark.parametrize("is_removed", [False, True])
-def test_stored_mail_follows_a_move_from_a_removed_hub(cluster, is_removed):
+@pytest.mark.parametrize("removal", ["never", "after_move", mark_known_bug("34.6", "before_move")])
+def test_stored_mail_follows_a_move_from_a_removed_hub(cluster, removal):
     old_hub, sender_hub, new_hub, *_ = cluster.start_hubs(8)
     node, peer = cluster.start_node("node", old_hub), cluster.start_node("peer", sender_hub)
     cluster.start_node("other", sender_hub).create_agent("carol")
@@ -163,10 +179,18 @@ def test_stored_mail_follows_a_move_from_a_removed_hub(cluster, is_removed):
     wait_for_stored_envelope(sender_hub)
     peer.stop()
     sender_hub.kill()
-    old_hub.start()
-    node.start().wait_until_ready()
-    move_agents(node, "--all", new_hub)
-    if is_removed:
+    if removal == "before_move":
+        sender_hub.start()
+        options = ["--abandon-agents", "--timeout", "180s"]
+        cluster.publish_change("remove-hub", old_hub.name, options=options)
+        options = ["--without-old-hub", "--invitation-file", new_hub.create_invitation()]
+        node.start().run_command("agent", "move", "--all", *options, "--timeout", "180s")
+        node.wait_for_state("alice", "attached", timeout=120)
+    else:
+        old_hub.start()
+        node.start().wait_until_ready()
+        move_agents(node, "--all", new_hub)
+    if removal == "after_move":
         cluster.publish_change("remove-hub", old_hub.name)
         old_hub.stop()
 
@@ -240,3 +264,27 @@ def test_new_cosigner_returns_the_access_list_of_a_stopped_node(cluster, is_repl
     restore_directory(node, snapshot)
 
     assert_sender_is_blocked(node.start(), peer, alice)
+
+
+@pytest.mark.parametrize("replaced_count", [0, mark_known_bug("34.10", 5)])
+def test_cosigners_replaced_without_the_home_hub_return_the_access_list(cluster, replaced_count):
+    home_hub = cluster.start_hubs(11)[0]
+    node, peer = cluster.start_node("node", home_hub), cluster.start_node("peer", home_hub)
+    alice, bob = node.create_agent("alice")["address"], peer.create_agent("bob")["address"]
+    snapshot, backup = snapshot_directory(node), home_hub.create_backup()
+    set_rule(node, "block", bob)
+    node.stop()
+    peer.stop()
+    time.sleep(2)  # The members observe that the group has no node, so none takes over.
+    home_hub.kill()
+    for cosigner in cluster.list_cosigners(home_hub)[:replaced_count]:
+        cluster.publish_change("remove-hub", cosigner.name, options=["--timeout", "180s"])
+        cosigner.stop()
+
+    home_hub.restore_backup(backup)
+    home_hub.start().wait_until_ready(180)
+    restore_directory(node, snapshot)
+    peer.start().wait_for_state("bob", "attached", timeout=120)
+    node.start().wait_for_state("alice", "attached", timeout=120)
+
+    assert_sender_is_blocked(node, peer, alice)
