@@ -20,7 +20,7 @@ use zoweave_protocol::crypto::Verify;
 use zoweave_protocol::{Digest, PublicKey, Signature, SigningKey};
 
 /// The supported wire versions, highest first. The server picks the first that the client offers.
-pub const WIRE_PROTOCOLS: &[&str] = &["zoweave/3"];
+pub const WIRE_PROTOCOLS: &[&str] = &["zoweave/4"];
 /// A server completes a handshake for this version only to send [`UPGRADE_STEP`]. Dialers of later
 /// versions print it themselves.
 pub const RETIRED_WIRE_PROTOCOL: &str = "zoweave/1";

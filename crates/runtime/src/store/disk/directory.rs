@@ -16,7 +16,7 @@ use crate::store::StoreError;
 
 /// Raise it with any change to the file layout, a table's key or a stored value's encoding
 /// that follows a release, and add a [`Migration`](crate::store::Migration) for the changed rows.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 
 pub const MANIFEST_FILE: &str = "MANIFEST";
 /// The version has its own file so that a newer store is refused before anything is parsed.
