@@ -337,3 +337,4 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [43.1](43.1-receipt-blocks-acting-primarys-removal.md) A receipt for a removed hub blocks the removal of its former acting primary
 - [44.1](44.1-skipped-answers-deadlock-server.md) Settling skipped answers can deadlock the Rust server
 - [45.1](45.1-handle-skips-resealed-updates.md) A handle skips the updates that a restored worker seals again
+- [54.1](54.1-backup-to-url-stays-local.md) A backup to a URL stays on the machine

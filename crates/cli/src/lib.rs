@@ -5,3 +5,4 @@ pub mod commands;
 mod input;
 pub mod local;
 pub mod output;
+mod paths;

@@ -1,7 +1,6 @@
 //! `zoweave log` and `zoweave evidence`: files that anyone can verify offline.
 
 use std::io::Write;
-use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -11,6 +10,7 @@ use zoweave_client::types::Address;
 use super::connection::NodeArguments;
 use super::verify;
 use super::wait_reason::report_delay;
+use crate::input::InputPath;
 use crate::output::{Output, format_rows};
 
 #[derive(Debug, clap::Subcommand)]
@@ -20,7 +20,7 @@ pub enum LogCommand {
     /// Verify a KERI key event log offline; exit with 0 only if it is valid
     Verify {
         /// A CESR stream, or - for stdin
-        file: PathBuf,
+        file: InputPath,
     },
 }
 
@@ -33,7 +33,7 @@ pub enum EvidenceCommand {
     /// Verify evidence offline; exit with 0 only if it proves duplicity
     Verify {
         /// A CESR stream, or - for stdin
-        file: PathBuf,
+        file: InputPath,
     },
 }
 
@@ -54,7 +54,7 @@ impl LogCommand {
                     report_delay(&client, "the agent's hub", client.export_log(&address)).await?;
                 print_cesr(output, &log, &log.cesr)?;
             }
-            Self::Verify { file } => return verify::verify_log(&file, output),
+            Self::Verify { file } => return verify::verify_log(&file.0, output),
         }
         Ok(ExitCode::SUCCESS)
     }
@@ -74,7 +74,7 @@ impl EvidenceCommand {
                 let evidence = node.create_client()?.export_evidence(&address).await?;
                 print_cesr(output, &evidence, &evidence.cesr)?;
             }
-            Self::Verify { file } => return verify::verify_evidence(&file, output),
+            Self::Verify { file } => return verify::verify_evidence(&file.0, output),
         }
         Ok(ExitCode::SUCCESS)
     }

@@ -35,9 +35,11 @@ mod wait_reason;
 use std::process::ExitCode;
 
 use anyhow::Result;
+use clap::{CommandFactory, FromArgMatches};
 
 use self::connection::WithNode;
 use crate::output::Output;
+use crate::paths::require_local_paths;
 
 #[derive(Debug, clap::Parser)]
 #[command(name = "zoweave", version, about)]
@@ -98,6 +100,12 @@ enum Command {
 }
 
 impl Cli {
+    /// Parses the process's arguments. Exits with code 2 if they are invalid.
+    pub fn parse_arguments() -> Self {
+        let matches = require_local_paths(Self::command()).get_matches();
+        Self::from_arg_matches(&matches).unwrap_or_else(|error| error.exit())
+    }
+
     pub fn run(self) -> Result<ExitCode> {
         zoweave_runtime::process::disable_core_dumps()?;
         let runtime = zoweave_runtime::process::build_runtime()?;

@@ -1,6 +1,6 @@
 //! Payloads on the command line, and received messages on the terminal.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -8,7 +8,7 @@ use serde_json::value::RawValue;
 use zoweave_client::types::{Payload, PayloadFormat, ReceivedMessage};
 use zoweave_protocol::limits::MAX_PAYLOAD_BYTES;
 
-use crate::input::read_input;
+use crate::input::{InputPath, read_input};
 use crate::output::{Output, escape_text};
 
 #[derive(Debug, clap::Args)]
@@ -17,7 +17,7 @@ pub struct PayloadArguments {
     text: Option<String>,
     /// Read the payload from a file, or from stdin if it is -
     #[arg(long, conflicts_with = "text")]
-    file: Option<PathBuf>,
+    file: Option<InputPath>,
     /// Send the payload as a JSON value. By default TEXT is sent as text, and a file as binary data
     #[arg(long)]
     as_json: bool,
@@ -38,7 +38,7 @@ impl PayloadArguments {
     /// Returns empty text if the command has no payload.
     pub fn read_payload(self) -> Result<Payload> {
         let mut payload = match &self.file {
-            Some(path) => read_file(path)?,
+            Some(InputPath(path)) => read_file(path)?,
             None => Payload::from_text(self.text.unwrap_or_default()),
         };
         if self.as_json {

@@ -203,3 +203,28 @@ async fn new_host_recovers_a_hub_from_its_key_alone_under_traffic() {
 
     traffic.stop_and_verify().await;
 }
+
+#[test]
+fn path_that_is_not_local_is_refused_and_creates_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    let commands = [
+        "hub backup hub PATH",
+        "node backup node PATH",
+        "hub restore hub PATH",
+        "node restore node PATH",
+        "backup verify PATH",
+        "node export-secret node PATH",
+        "receive alice --output-file PATH",
+        "federation init federation.json --maintainer-key PATH",
+        "federation init PATH --maintainer-key key",
+    ];
+    for path in ["s3://bucket/key", "file:///backup", "user@host:/backup", "-", "~/backup"] {
+        for command in commands.map(|command| command.replace("PATH", path)) {
+            assert_command_fails(directory.path(), &command, "expected a local path");
+        }
+    }
+    assert_eq!(list_entries(directory.path()), BTreeSet::new());
+
+    run_command(directory.path(), "federation init 12:00.json --maintainer-key ./-");
+    assert_eq!(list_entries(directory.path()).len(), 2);
+}
