@@ -1,11 +1,12 @@
 //! The passes that rewrite the rows of a hub's older store formats.
 
-use zoweave_runtime::federation::ADD_HUB_LOCATIONS;
+use zoweave_runtime::federation::{ADD_HUB_AREAS, ADD_HUB_LOCATIONS};
 use zoweave_runtime::store::Migration;
 
 /// In the order in which they run. Each is defined beside the table that it rewrites.
 pub const MIGRATIONS: &[Migration] = &[
     ADD_HUB_LOCATIONS,
+    ADD_HUB_AREAS,
     crate::witness::ENTRY_MIGRATION,
     crate::witness::GROUP_MIGRATION,
     crate::relay::migrations::MOVE_ENVELOPES_TO_STREAMS,

@@ -1,6 +1,6 @@
 //! The passes that rewrite the rows of a node's older store formats.
 
-use zoweave_runtime::federation::ADD_HUB_LOCATIONS;
+use zoweave_runtime::federation::{ADD_HUB_AREAS, ADD_HUB_LOCATIONS};
 use zoweave_runtime::store::Migration;
 
 use crate::messaging::{inbox_migrations, outbox_migrations, task_migrations};
@@ -8,6 +8,7 @@ use crate::messaging::{inbox_migrations, outbox_migrations, task_migrations};
 /// In the order in which they run. Each is defined beside the table that it rewrites.
 pub const MIGRATIONS: &[Migration] = &[
     ADD_HUB_LOCATIONS,
+    ADD_HUB_AREAS,
     outbox_migrations::EXTEND_PENDING_MESSAGES,
     outbox_migrations::CONVERT_OUTCOMES,
     crate::pins::CHARGE_PINS,

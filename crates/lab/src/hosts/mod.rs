@@ -45,7 +45,7 @@ impl Hosts {
     /// The failure domain keeps its default, which is the hub's host.
     pub fn get_hub_location(&self, hub: u32) -> HubLocation {
         let region = self.regions.iter().cycle().nth((hub % self.count()) as usize).cloned();
-        HubLocation { region, failure_domain: None }
+        HubLocation { region, ..HubLocation::default() }
     }
 
     pub fn count(&self) -> u32 {

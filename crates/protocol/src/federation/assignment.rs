@@ -1,9 +1,10 @@
 //! Chooses cosigners. In order of priority, a group gets:
 //!
 //! 1. as many other operators as possible;
-//! 2. one cosigner in its own region but in another failure domain, which can be its backup;
-//! 3. an even spread over regions, so that a majority outlives the loss of one;
-//! 4. an even spread over failure domains;
+//! 2. if its home hub has an area: at most two members per failure domain and per region, unless
+//!    that contains the whole area, and then five members in the area and one elsewhere;
+//! 3. one cosigner in its own region but in another failure domain, which can be its backup;
+//! 4. without an area: an even spread over regions, then over failure domains;
 //! 5. the hubs with the lowest load.
 
 use super::{FederationFile, HubEntry};
@@ -11,42 +12,87 @@ use crate::collections::{HashMap, HashSet};
 
 /// Five cosigners tolerate two failures.
 pub(super) const DEFAULT_COSIGNER_COUNT: usize = 5;
+const MAJORITY_COUNT: usize = 4;
+/// One more than a majority, so that one slow member does not make the group wait for a remote one.
+const LOCAL_MEMBER_COUNT: usize = MAJORITY_COUNT + 1;
+/// The loss of this many members leaves a majority.
+const MAX_COLOCATED_MEMBER_COUNT: usize = DEFAULT_COSIGNER_COUNT + 1 - MAJORITY_COUNT;
+/// A hub with this many local seats gets another only if a local majority needs it. Otherwise the
+/// only hub of an area's third region would cosign for the whole area.
+const MAX_LOCAL_SEAT_COUNT: usize = 2 * DEFAULT_COSIGNER_COUNT;
+/// A seat moves for load alone only to a hub that has this many fewer other seats.
+const MIN_REBALANCED_SEAT_DIFFERENCE: isize = 2;
 
+/// Hubs are identified by their index in `hubs`.
 pub(super) struct Assignment<'a> {
     hubs: &'a mut [HubEntry],
     /// By name. It has the order of `hubs`.
-    candidates: HashMap<String, Candidate>,
+    indexes: HashMap<String, usize>,
+    candidates: Vec<Candidate>,
 }
 
 /// A hub's attributes. Each text is replaced by a number, since a comparison covers all pairs of hubs.
+#[derive(Clone, Copy)]
 struct Candidate {
     operator: usize,
+    area: Option<usize>,
     region: Option<usize>,
     failure_domain: usize,
-    /// How many groups the hub cosigns for.
-    group_count: usize,
+    /// Whether all hubs of the area have this hub's region.
+    is_area_one_region: bool,
+    is_area_one_failure_domain: bool,
+    /// How many groups the hub cosigns for, by [`SeatKind`].
+    seat_counts: [usize; 3],
+}
+
+/// A cosigner's relation to the home hub's area. Each kind is balanced separately.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SeatKind {
+    WithoutArea,
+    Local,
+    Remote,
+}
+
+/// What a hub would add to a group. The lowest rank is the best.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    /// The violations of rules 1 to 4, in order of priority.
+    penalties: [isize; 8],
+    seat_count: isize,
 }
 
 impl<'a> Assignment<'a> {
     pub fn new(file: &'a mut FederationFile) -> Self {
         let mut texts = HashSet::default();
         let mut intern_text = |text: String| texts.insert_full(text).0;
-        let describe_hub = |hub: &HubEntry| {
-            let candidate = Candidate {
-                operator: intern_text(hub.operator.clone()),
-                region: file.get_region(hub).map(&mut intern_text),
-                failure_domain: intern_text(file.get_failure_domain(hub)),
-                group_count: 0,
-            };
-            (hub.name.clone(), candidate)
+        let describe_hub = |hub: &HubEntry| Candidate {
+            operator: intern_text(hub.operator.clone()),
+            area: file.get_area(hub).map(&mut intern_text),
+            region: file.get_region(hub).map(&mut intern_text),
+            failure_domain: intern_text(file.get_failure_domain(hub)),
+            is_area_one_region: false,
+            is_area_one_failure_domain: false,
+            seat_counts: [0; 3],
         };
-        let mut candidates: HashMap<_, _> = file.hubs.iter().map(describe_hub).collect();
-        for name in file.hubs.iter().flat_map(|hub| &hub.cosigners) {
-            if let Some(candidate) = candidates.get_mut(name) {
-                candidate.group_count += 1;
+        let described_hubs: Vec<_> = file.hubs.iter().map(describe_hub).collect();
+        let add_area_facts = |hub: &Candidate| {
+            let area_hubs = || described_hubs.iter().filter(|other| other.area == hub.area);
+            Candidate {
+                is_area_one_region: area_hubs().all(|other| other.region == hub.region),
+                is_area_one_failure_domain: area_hubs()
+                    .all(|other| other.failure_domain == hub.failure_domain),
+                ..*hub
+            }
+        };
+        let candidates = described_hubs.iter().map(add_area_facts).collect();
+        let indexes = file.hubs.iter().map(|hub| hub.name.clone()).zip(0..).collect();
+        let mut assignment = Self { hubs: &mut file.hubs, indexes, candidates };
+        for home in 0..assignment.hubs.len() {
+            for cosigner in assignment.find_indexes(&assignment.hubs[home].cosigners) {
+                *assignment.get_seat_count(home, cosigner) += 1;
             }
         }
-        Self { hubs: &mut file.hubs, candidates }
+        assignment
     }
 
     /// Gives the hub at index `home` `min(5, hub count - 1)` cosigners.
@@ -61,36 +107,135 @@ impl<'a> Assignment<'a> {
 
     /// Adds the best cosigner that is not in `excluded_names`, and returns whether there was one.
     pub fn add_cosigner(&mut self, home: usize, excluded_names: &[String]) -> bool {
-        let (hubs, names) = (&*self.hubs, &self.hubs[home].cosigners);
-        let home_hub = &self.candidates[&hubs[home].name];
-        let cosigners: Vec<_> = names.iter().filter_map(|name| self.candidates.get(name)).collect();
-        let best = (hubs[home + 1..].iter().chain(&hubs[..home]))
-            .filter(|hub| !names.contains(&hub.name) && !excluded_names.contains(&hub.name))
-            .min_by_key(|hub| self.candidates[&hub.name].compute_rank(home_hub, &cosigners));
-        let Some(name) = best.map(|hub| hub.name.clone()) else { return false };
-        self.candidates[&name].group_count += 1;
-        self.hubs[home].cosigners.push(name);
+        let cosigners = self.find_indexes(&self.hubs[home].cosigners);
+        let excluded_hubs = self.find_indexes(excluded_names);
+        let Some((_, best)) = self.find_best_hub(home, &cosigners, &excluded_hubs) else {
+            return false;
+        };
+        self.append_cosigner(home, best);
         true
+    }
+
+    /// Makes the one replacement that improves the group most, and returns whether there was one.
+    /// No rule loses to a rule of lower priority, so repeated calls end.
+    pub fn improve_group(&mut self, home: usize) -> bool {
+        let cosigners = self.find_indexes(&self.hubs[home].cosigners);
+        let rate_replacement = |&removed: &usize| {
+            let kept: Vec<_> = cosigners.iter().copied().filter(|hub| *hub != removed).collect();
+            let (new, added) = self.find_best_hub(home, &kept, &[removed])?;
+            let mut incumbent = self.candidates[removed];
+            incumbent.seat_counts[incumbent.get_seat_kind(&self.candidates[home]) as usize] -= 1;
+            let old = incumbent.compute_rank(&self.list_members(home, &kept));
+            let difference = Rank {
+                penalties: std::array::from_fn(|rule| new.penalties[rule] - old.penalties[rule]),
+                seat_count: new.seat_count - old.seat_count,
+            };
+            Some((difference, removed, added))
+        };
+        let threshold = Rank { penalties: [0; 8], seat_count: -MIN_REBALANCED_SEAT_DIFFERENCE };
+        let best = cosigners.iter().filter_map(rate_replacement).min();
+        let Some((_, removed, added)) = best.filter(|(difference, ..)| *difference <= threshold)
+        else {
+            return false;
+        };
+        let removed_name = self.hubs[removed].name.clone();
+        self.hubs[home].cosigners.retain(|name| *name != removed_name);
+        *self.get_seat_count(home, removed) -= 1;
+        self.append_cosigner(home, added);
+        true
+    }
+
+    /// Among hubs of equal rank, the first after `home` wins.
+    fn find_best_hub(
+        &self,
+        home: usize,
+        cosigners: &[usize],
+        excluded_hubs: &[usize],
+    ) -> Option<(Rank, usize)> {
+        let members = self.list_members(home, cosigners);
+        ((home + 1..self.hubs.len()).chain(0..home))
+            .filter(|hub| !cosigners.contains(hub) && !excluded_hubs.contains(hub))
+            .map(|hub| (self.candidates[hub].compute_rank(&members), hub))
+            .min_by_key(|(rank, _)| *rank)
+    }
+
+    fn append_cosigner(&mut self, home: usize, cosigner: usize) {
+        *self.get_seat_count(home, cosigner) += 1;
+        let name = self.hubs[cosigner].name.clone();
+        self.hubs[home].cosigners.push(name);
+    }
+
+    fn list_members(&self, home: usize, cosigners: &[usize]) -> Vec<Candidate> {
+        [&home].into_iter().chain(cosigners).map(|hub| self.candidates[*hub]).collect()
+    }
+
+    fn find_indexes(&self, names: &[String]) -> Vec<usize> {
+        names.iter().filter_map(|name| self.indexes.get(name).copied()).collect()
+    }
+
+    fn get_seat_count(&mut self, home: usize, cosigner: usize) -> &mut usize {
+        let kind = self.candidates[cosigner].get_seat_kind(&self.candidates[home]);
+        &mut self.candidates[cosigner].seat_counts[kind as usize]
     }
 }
 
 impl Candidate {
-    /// The lowest rank is the best.
-    fn compute_rank(&self, home: &Self, cosigners: &[&Self]) -> impl Ord + use<> {
-        let count_members = |is_alike: &dyn Fn(&Self) -> bool| {
-            cosigners.iter().chain([&home]).filter(|member| is_alike(member)).count()
-        };
-        let is_near = |hub: &&Self| {
+    fn get_seat_kind(&self, home: &Self) -> SeatKind {
+        match home.area {
+            None => SeatKind::WithoutArea,
+            area if area == self.area => SeatKind::Local,
+            _ => SeatKind::Remote,
+        }
+    }
+
+    /// `members` starts with the home hub, and does not include `self`.
+    fn compute_rank(&self, members: &[Self]) -> Rank {
+        let home = &members[0];
+        let is_near = |hub: &Self| {
             let is_in_region = home.region.is_some() && hub.region == home.region;
             is_in_region && hub.failure_domain != home.failure_domain
         };
-        (
-            self.operator == home.operator,
-            count_members(&|member| member.operator == self.operator),
-            !cosigners.iter().chain([&self]).any(is_near),
-            count_members(&|member| member.region == self.region),
-            count_members(&|member| member.failure_domain == self.failure_domain),
-            self.group_count,
-        )
+        let [mut operator_count, mut region_count, mut domain_count, mut local_count] = [0; 4];
+        for member in members {
+            operator_count += usize::from(member.operator == self.operator);
+            region_count += usize::from(member.region == self.region);
+            domain_count += usize::from(member.failure_domain == self.failure_domain);
+            local_count += usize::from(member.area == home.area);
+        }
+        let lacks_near_cosigner = usize::from(!is_near(self) && !members.iter().any(is_near));
+        let is_home_operator = usize::from(self.operator == home.operator);
+        let kind = self.get_seat_kind(home);
+        let seat_count = self.seat_counts[kind as usize];
+        let penalties = if kind == SeatKind::WithoutArea {
+            [
+                is_home_operator,
+                operator_count,
+                lacks_near_cosigner,
+                region_count,
+                domain_count,
+                0,
+                0,
+                0,
+            ]
+        } else {
+            let is_local = kind == SeatKind::Local;
+            // The loss of a region or failure domain that contains the whole area is the area's loss.
+            let is_domain_full = domain_count >= MAX_COLOCATED_MEMBER_COUNT
+                && !(home.is_area_one_failure_domain && self.failure_domain == home.failure_domain);
+            let is_region_full = self.region.is_some()
+                && region_count >= MAX_COLOCATED_MEMBER_COUNT
+                && !(home.is_area_one_region && self.region == home.region);
+            [
+                is_home_operator,
+                operator_count,
+                usize::from(is_domain_full),
+                usize::from(is_region_full),
+                usize::from(!is_local && local_count < MAJORITY_COUNT),
+                usize::from(is_local && seat_count >= MAX_LOCAL_SEAT_COUNT),
+                usize::from(is_local != (local_count < LOCAL_MEMBER_COUNT)),
+                lacks_near_cosigner,
+            ]
+        };
+        Rank { penalties: penalties.map(usize::cast_signed), seat_count: seat_count.cast_signed() }
     }
 }

@@ -148,9 +148,14 @@ impl FederationFile {
             .map_err(FederationError::Malformed)
     }
 
-    /// Omits empty `locations`, which release 0.1 rejects. The binary encoding cannot omit a field.
+    /// Omits empty `locations` and unset hints, so that an operator can go back to a release from before
+    /// those fields. The binary encoding cannot omit a field.
     pub fn to_json(&self) -> String {
         let mut value = serde_json::to_value(self).expect("a federation file is serializable");
+        let locations = value["locations"].as_object_mut().into_iter().flatten();
+        for hints in locations.filter_map(|(_, location)| location.as_object_mut()) {
+            hints.retain(|_, hint| !hint.is_null());
+        }
         if let Some(fields) = value.as_object_mut().filter(|_| self.locations.is_empty()) {
             fields.shift_remove("locations");
         }
@@ -254,19 +259,23 @@ impl FederationFile {
     }
 
     /// Signatures cover the binary encoding, so reformatting the JSON does not invalidate them.
-    /// Empty `locations` are omitted, so files from before that field keep their signatures.
+    /// Each later hint is a suffix that is omitted if empty, so earlier files keep their signatures.
     fn signed_fields(&self) -> impl Serialize {
         #[derive(Serialize)]
         #[serde(untagged)]
         enum Suffix<T> {
             Absent,
-            Present(T),
+            Present(Vec<T>),
         }
-        let locations = match self.locations.is_empty() {
-            true => Suffix::Absent,
-            false => Suffix::Present(&self.locations),
-        };
-        (self.version, self.issued_at, &self.maintainers, &self.hubs, locations)
+        fn collect_suffix<T>(items: impl Iterator<Item = T>) -> Suffix<T> {
+            let items = Vec::from_iter(items);
+            if items.is_empty() { Suffix::Absent } else { Suffix::Present(items) }
+        }
+        let locations = || self.locations.iter();
+        let regions = locations().map(|(hub, hints)| (hub, &hints.region, &hints.failure_domain));
+        let areas = locations().filter_map(|(hub, hints)| Some((hub, hints.area.as_ref()?)));
+        let (regions, areas) = (collect_suffix(regions), collect_suffix(areas));
+        (self.version, self.issued_at, &self.maintainers, &self.hubs, regions, areas)
     }
 }
 

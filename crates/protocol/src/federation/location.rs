@@ -9,7 +9,9 @@ use crate::HubId;
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct HubLocation {
-    /// Hubs of one region have short round trips.
+    /// A set of regions with short round trips, such as a continent. A group keeps its majority there.
+    pub area: Option<String>,
+    /// Hubs of one region have the shortest round trips.
     pub region: Option<String>,
     /// Hubs of one failure domain, such as a rack or a site, can fail together.
     pub failure_domain: Option<String>,
@@ -22,6 +24,11 @@ impl HubLocation {
 }
 
 impl FederationFile {
+    /// Returns the area of `hub` in lower case.
+    pub fn get_area(&self, hub: &HubEntry) -> Option<String> {
+        Some(self.locations.get(&hub.id)?.area.as_ref()?.to_ascii_lowercase())
+    }
+
     /// Returns the region of `hub` in lower case.
     pub fn get_region(&self, hub: &HubEntry) -> Option<String> {
         Some(self.locations.get(&hub.id)?.region.as_ref()?.to_ascii_lowercase())

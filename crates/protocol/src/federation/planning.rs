@@ -27,6 +27,8 @@ pub enum FederationChange {
         replacement: Option<String>,
     },
     SetMaintainers(Maintainers),
+    /// Applies the choice of cosigners to every group. It plans no version if no group can improve.
+    ReassignCosigners,
 }
 
 /// Unsigned versions that follow `base`.
@@ -68,6 +70,7 @@ impl FederationFile {
             FederationChange::SetMaintainers(maintainers) => {
                 plan.push_version(Self { maintainers, ..self.clone() })?;
             }
+            FederationChange::ReassignCosigners => plan.reassign_cosigners()?,
         }
         Ok(plan.versions)
     }
@@ -158,6 +161,19 @@ impl Plan<'_> {
             draft.locations.remove(&hub.id);
         }
         self.push_version(draft)
+    }
+
+    /// Each version replaces at most one cosigner of each group.
+    fn reassign_cosigners(&mut self) -> Result<(), FederationError> {
+        loop {
+            let mut draft = self.create_draft();
+            let homes = 0..draft.hubs.len();
+            let mut assignment = Assignment::new(&mut draft);
+            if homes.filter(|&home| assignment.improve_group(home)).count() == 0 {
+                return Ok(());
+            }
+            self.push_version(draft)?;
+        }
     }
 
     fn create_draft(&self) -> FederationFile {

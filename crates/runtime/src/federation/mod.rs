@@ -11,5 +11,6 @@ pub use self::file::{load_archived_versions, spawn_file_updates};
 pub use self::history::FederationHistory;
 pub use self::updater::{FederationUpdater, PeerKind};
 pub use self::versions::{
-    ADD_HUB_LOCATIONS, build_version_reply, find_last_group, load_latest_federation, read_version,
+    ADD_HUB_AREAS, ADD_HUB_LOCATIONS, build_version_reply, find_last_group, load_latest_federation,
+    read_version,
 };

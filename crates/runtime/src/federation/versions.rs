@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use zoweave_protocol::federation::{FederationFile, Maintainers};
+use zoweave_protocol::federation::{FederationFile, HubLocation, Maintainers};
 use zoweave_protocol::wire::FederationFrame;
 use zoweave_protocol::{Federation, Group, HubEntry, HubId, PublicKey, Signature, Timestamp};
 
@@ -22,6 +22,28 @@ pub const ADD_HUB_LOCATIONS: Migration = Migration {
             let (version, issued_at, maintainers, hubs, signatures) = old;
             let empty = FederationFile::new(maintainers, issued_at);
             store_version(store, &FederationFile { version, hubs, signatures, ..empty });
+        })
+    },
+};
+
+/// A row that [`ADD_HUB_LOCATIONS`] wrote has no locations, and so is the same in both formats.
+pub const ADD_HUB_AREAS: Migration = Migration {
+    format_version: 4,
+    name: "add_hub_areas",
+    run_batch: |batch| {
+        type OldLocations = BTreeMap<HubId, (Option<String>, Option<String>)>;
+        type Signatures = BTreeMap<PublicKey, Signature>;
+        type OldFile = (u32, Timestamp, Maintainers, Vec<HubEntry>, OldLocations, Signatures);
+        const OLD_VERSIONS: Table<u32, OldFile> = Table::new(table_ids::FEDERATION_VERSIONS);
+        batch.rewrite_rows(&OLD_VERSIONS, |store, _, old| {
+            let (version, issued_at, maintainers, hubs, locations, signatures) = old;
+            let add_area = |(hub, (region, failure_domain))| {
+                (hub, HubLocation { area: None, region, failure_domain })
+            };
+            let locations = locations.into_iter().map(add_area).collect();
+            let file =
+                FederationFile { version, issued_at, maintainers, hubs, locations, signatures };
+            store_version(store, &file);
         })
     },
 };

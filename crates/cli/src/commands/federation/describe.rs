@@ -6,11 +6,11 @@ use zoweave_protocol::{Federation, HubEntry};
 use super::plan::Plan;
 use crate::output::{escape_text, format_optional, format_rows};
 
-const FIELD_NAMES: [&str; 6] =
-    ["name", "operator", "address", "region", "failure domain", "cosigners"];
+const FIELD_NAMES: [&str; 7] =
+    ["name", "operator", "address", "area", "region", "failure domain", "cosigners"];
 
 pub fn describe_plan(plan: &Plan) -> String {
-    let header = ["HUB", "OPERATOR", "ADDRESS", "REGION", "FAILURE DOMAIN", "COSIGNERS"];
+    let header = ["HUB", "OPERATOR", "ADDRESS", "AREA", "REGION", "FAILURE DOMAIN", "COSIGNERS"];
     let table = format_rows(header, plan.base.hubs.iter().map(|hub| list_fields(&plan.base, hub)));
     let verdict = match Federation::new(plan.base.clone()) {
         Ok(_) => format!("Version {} is signed and valid.", plan.base.version),
@@ -49,10 +49,10 @@ fn list_changes(previous: &FederationFile, next: &FederationFile) -> Vec<String>
     changes.extend(removed_hubs.map(|hub| format!("remove {}", hub.name)));
     for hub in &next.hubs {
         let Some(old) = previous.hubs.iter().find(|old| old.id == hub.id) else {
-            let [name, operator, address, region, domain, cosigners] = list_fields(next, hub);
+            let [name, operator, address, area, region, domain, cosigners] = list_fields(next, hub);
             changes.push(format!(
                 "add {name} of {operator} at {address}, key {}, cosigners {cosigners}, \
-                 region {region}, failure domain {domain}",
+                 area {area}, region {region}, failure domain {domain}",
                 hub.id
             ));
             continue;
@@ -67,11 +67,12 @@ fn list_changes(previous: &FederationFile, next: &FederationFile) -> Vec<String>
     changes
 }
 
-fn list_fields(file: &FederationFile, hub: &HubEntry) -> [String; 6] {
+fn list_fields(file: &FederationFile, hub: &HubEntry) -> [String; 7] {
     [
         hub.name.clone(),
         hub.operator.clone(),
         hub.address.clone(),
+        format_optional(file.get_area(hub)),
         format_optional(file.get_region(hub)),
         file.get_failure_domain(hub),
         hub.cosigners.join(" "),

@@ -46,7 +46,7 @@ pub enum FederationCommand {
         #[arg(value_name = "HOST:PORT")]
         address: String,
     },
-    /// Set the region and the failure domain of a hub; an omitted one is cleared
+    /// Set the area, the region and the failure domain of a hub; an omitted one is cleared
     SetLocation {
         file: PathBuf,
         hub: String,
@@ -104,6 +104,9 @@ pub enum FederationCommand {
 
 #[derive(Debug, clap::Args)]
 pub struct LocationArguments {
+    /// A name shared by regions with short round trips, such as a continent; the hub's group keeps its majority there
+    #[arg(long, value_parser = NonEmptyStringValueParser::new())]
+    area: Option<String>,
     /// A name shared by hubs that are near each other; each group gets near and remote cosigners
     #[arg(long, value_parser = NonEmptyStringValueParser::new())]
     region: Option<String>,
@@ -113,8 +116,8 @@ pub struct LocationArguments {
 }
 
 impl From<LocationArguments> for HubLocation {
-    fn from(LocationArguments { region, failure_domain }: LocationArguments) -> Self {
-        Self { region, failure_domain }
+    fn from(LocationArguments { area, region, failure_domain }: LocationArguments) -> Self {
+        Self { area, region, failure_domain }
     }
 }
 

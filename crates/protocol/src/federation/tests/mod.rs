@@ -1,5 +1,7 @@
 //! Validation of federation files and of their successors.
 
+mod placement;
+
 use std::collections::BTreeSet;
 
 use super::*;
@@ -59,7 +61,7 @@ fn each_group_has_a_near_cosigner_and_keeps_a_majority_without_any_one_region() 
         let describe_hub = |index| {
             let region = Some(format!("Region{}", index * region_count / hub_count));
             let failure_domain = Some(format!("site{}", index / 2));
-            let location = HubLocation { region, failure_domain };
+            let location = HubLocation { area: None, region, failure_domain };
             HubDescriptor { location, ..build_descriptor(index, 25) }
         };
         let hubs = (0..hub_count).map(describe_hub).collect();
@@ -87,7 +89,8 @@ fn locations_are_signed_and_the_host_is_the_default_failure_domain() {
     let first = Federation::new(create_file(3, 3)).unwrap();
     let [left, right] = [0, 1].map(|index| first.hubs()[index].id);
     assert!(!first.can_fail_together(left, right));
-    let location = HubLocation { region: None, failure_domain: Some("HUB0.example".into()) };
+    let location =
+        HubLocation { failure_domain: Some("HUB0.example".into()), ..Default::default() };
     let change = FederationChange::SetLocation { hub: "hub1".into(), location };
     let mut file = first.file().plan_change(change, Timestamp(2)).unwrap().remove(0);
     file.sign(&create_maintainer_key());
