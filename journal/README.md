@@ -17,6 +17,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 |---|---|
 | [state-machines](state-machines.md) | One state machine without I/O per process |
 | [identity-split](identity-split.md) | Splitting the node's identity into keys, sessions and a planner |
+| [inbox-split](inbox-split.md) | Splitting the inbox into parts that own their state |
 | [storage](storage.md) | SQLite, a segment log, or sorted runs |
 | [store-migrations](store-migrations.md) | Migrating and creating stores |
 | [disk-ledger](disk-ledger.md) | One ledger for the disk, and a budget for descriptors |

@@ -13,7 +13,7 @@ requester's task failed as `deadline_exceeded` while its worker had `completed`,
 
 ## Cause
 
-The refusal of one new message refuses its whole stream (`inbox/credit.rs:104` and `:133`), so the update never reaches the check
+The refusal of one new message refuses its whole stream (`inbox/admission/mod.rs:104` and `:133`), so the update never reaches the check
 that lends it the reserve.
 
 ## Fix

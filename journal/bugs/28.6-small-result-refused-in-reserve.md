@@ -13,7 +13,7 @@ the worker had `completed`.
 
 ## Cause
 
-`lacks_capacity` (`inbox/backpressure.rs:71`) always passes `ReservePurpose::Progress`, so an arriving terminal update never gets
+`lacks_capacity` (`inbox/admission/backpressure.rs:71`) always passes `ReservePurpose::Progress`, so an arriving terminal update never gets
 the limit of an eighth.
 
 ## Fix

@@ -13,7 +13,7 @@ The clocks of a worker's node and of its hub were 100 s behind, and were correct
 
 ## Cause
 
-Since the fix of 5.15, `compute_request_deadline` in `inbox/downtime_expiry.rs` counts a step of both clocks as downtime.
+Since the fix of 5.15, `compute_request_deadline` in `inbox/expiry.rs` counts a step of both clocks as downtime.
 
 ## Fix
 

@@ -13,7 +13,7 @@ bytes.
 
 ## Cause
 
-Stored copies under a replaced key need new copies, which the inbox refuses on a full disk (`inbox/credit.rs`,
+Stored copies under a replaced key need new copies, which the inbox refuses on a full disk (`inbox/admission/mod.rs`,
 `pins/table.rs`). `check_capacity` in `outbox/submit.rs` refuses every send, results included.
 
 ## Fix

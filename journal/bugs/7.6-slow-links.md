@@ -14,7 +14,7 @@ settlement was `unconfirmed`.
 ## Cause
 
 The node replaces a link that is briefly silent (`runtime/src/dialer.rs`), and the hub starts the envelope again.
-Each repeated settlement requests a new state version, and waits only 2 s for it (`inbox/settle.rs`).
+Each repeated settlement requests a new state version, and waits only 2 s for it (`inbox/dispatch/settle.rs`).
 
 ## Fix
 

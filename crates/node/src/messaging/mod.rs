@@ -277,11 +277,10 @@ impl Pipeline {
             }
             Event::AgentRecovered { agent, .. } => {
                 self.outbox.record_recovery(services, agent);
-                self.inbox.unreported_releases.discard_markers(agent);
                 self.end_tasks(services, agent, FailureReason::Restored);
-                self.inbox.fail_claimed_messages(services, agent);
+                self.inbox.handle_recovery(services, agent);
             }
-            Event::ClaimsRequired { agent } => self.inbox.claim_collections.start_collection(agent),
+            Event::ClaimsRequired { agent } => self.inbox.collect_claims(agent),
             Event::AgentBlocked { agent } => self.handle_blocked_agent(services, agent),
             Event::AccessRuleChanged { agent, sender } => {
                 self.inbox.handle_access_change(services, agent, sender)

@@ -7,21 +7,32 @@ use zoweave_client::types::TaskRole;
 use zoweave_protocol::content::{Disposition, MessageContent, Rejection, TaskPart};
 use zoweave_protocol::{EnvelopeHeader, Failure, FailureReason, Timestamp};
 
-use super::backpressure::exceeds_finished_share;
+use super::admission::{Admission, exceeds_finished_share};
+use super::backlog::{Backlog, store_outcome};
 use super::logged_claims::{delete_superseded_import, may_have_lost_claim};
+use super::mailbox_barriers::MailboxBarriers;
 use super::pruning::{delete_record, may_have_been_skipped, may_have_pruned_first_send};
+use super::receipts::{build_receipt, queue_outcome};
 use super::send_comparison::{RecordedSend, SendRelation};
+use super::sender_checks::is_blocked;
 use super::tables::{
     AcceptedCopy, BODIES, FINISHED, FinishedMessage, InboxKey, InboxMessage, LATER_NOTICES, Link,
     State, StoredBody, delete_body, has_large_body, read_body,
 };
 use super::task_effects::apply_cancellation;
-use super::validity::is_blocked;
-use super::{Inbox, build_receipt, queue_outcome, store_outcome};
 use crate::messaging::services::Services;
 use crate::messaging::transport::{AcceptedMessage, Receipt};
 
-impl Inbox {
+/// The parts of the inbox that an arriving copy involves.
+pub(super) struct Recorder<'a> {
+    pub backlog: &'a mut Backlog,
+    pub barriers: &'a mut MailboxBarriers,
+    pub admission: &'a Admission,
+    /// The latest expiry of any deleted record.
+    pub pruned_until: Timestamp,
+}
+
+impl Recorder<'_> {
     pub fn record_message(&mut self, services: &mut Services, accepted: AcceptedMessage) {
         let header = accepted.header;
         let key =
@@ -29,10 +40,10 @@ impl Inbox {
         let send = accepted.content.send;
         if accepted.content.task.is_some_and(|part| !part.is_update()) {
             // The answer can then arrive before the first poll.
-            self.mailbox_barriers.try_pass_barrier(services, key, accepted.sender.home, send);
+            self.barriers.try_pass_barrier(services, key, accepted.sender.home, send);
         }
         let disposition = self.record_copy(services, key, accepted);
-        self.gaps.notify_successors(key);
+        self.backlog.gaps.notify_successors(key);
         if let Some(disposition) = disposition {
             let receipt = build_receipt(key, header.expires_at, disposition);
             // Otherwise a backup could process a refused send after its successors.
@@ -52,7 +63,7 @@ impl Inbox {
         accepted: AcceptedMessage,
     ) -> Option<Disposition> {
         use SendRelation::{Conflicting, Earlier, Repeated, Same};
-        let message = self.get_unfinished(services.store(), key);
+        let message = self.backlog.get_unfinished(services.store(), key);
         // Only a retried dead letter is unfinished beside a record, which may be a later message's.
         let finished = services.store().get(&FINISHED, &key);
         let relation = (finished
@@ -79,7 +90,7 @@ impl Inbox {
                 return Some(build_limit_rejection(&accepted));
             }
             (_, _, Some(earlier)) => {
-                self.fail_message(services, key, earlier, FailureReason::Expired);
+                self.backlog.fail_message(services, key, earlier, FailureReason::Expired);
                 let finished = services.store().get(&FINISHED, &key);
                 return self.record_first_copy(services, key, finished, accepted);
             }
@@ -123,7 +134,7 @@ impl Inbox {
         accepted: &AcceptedMessage,
     ) {
         let link = build_link(&accepted.header, &accepted.content);
-        finished.link = link.with_predecessor(self.find_predecessor(services, key, link));
+        finished.link = link.with_predecessor(self.backlog.find_predecessor(services, key, link));
         finished.is_extended |= accepted.header.expires_at > finished.expires_at;
         finished.expires_at = finished.expires_at.max(accepted.header.expires_at);
         let deadline = services.context.io.clock.compute_retention_deadline(finished.expires_at);
@@ -183,7 +194,7 @@ impl Inbox {
                 accepted.content.body.size_bytes().into(),
             ),
             Some(_) => exceeds_finished_share(services, &accepted, 0),
-            None => self.exceeds_limit(services, &accepted),
+            None => self.admission.exceeds_limit(self.backlog, services, &accepted),
         };
         if exceeds_limit {
             return Some(build_limit_rejection(&accepted));
@@ -194,15 +205,15 @@ impl Inbox {
             delete_record(services.store_mut(), key, &finished);
         }
 
-        let (expires_at, io) = (accepted.header.expires_at, &mut services.context.io);
-        self.expiry.insert_urgent(&mut io.store, io.clock.convert_to_run_time(expires_at), key);
+        let expires_at = accepted.header.expires_at;
+        self.backlog.expiry.schedule_check(services, expires_at, key);
         if reason == Some(FailureReason::OutcomeUnknown) && !accepted.content.is_withdrawn {
             let message = self.create_message(services, key, send, accepted);
-            self.fail_message(services, key, message, FailureReason::OutcomeUnknown);
+            self.backlog.fail_message(services, key, message, FailureReason::OutcomeUnknown);
         } else if let Some(reason) = reason {
             let may_have_been_processed = may_have_been_processed || may_be_pruned;
             let result = Err(Failure { reason, may_have_been_processed });
-            let retained_until = io.clock.compute_retention_deadline(expires_at);
+            let retained_until = services.context.io.clock.compute_retention_deadline(expires_at);
             let link = build_link(&accepted.header, &accepted.content);
             let finished = FinishedMessage {
                 result,
@@ -213,7 +224,7 @@ impl Inbox {
                 recipient_sequence_number,
                 is_extended: false,
                 was_claimed_in_order: false,
-                link: link.with_predecessor(self.find_predecessor(services, key, link)),
+                link: link.with_predecessor(self.backlog.find_predecessor(services, key, link)),
                 sender_hub: accepted.sender.home,
                 follows_task_end: false,
             };
@@ -226,11 +237,11 @@ impl Inbox {
         } else {
             let mut message = self.create_message(services, key, send, accepted);
             let link = message.link;
-            self.mailbox_barriers.record_arrival(key.agent, send.latest, services.now());
+            self.barriers.record_arrival(key.agent, send.latest, services.now());
             end_earlier_task(services, key, &message);
             services.context.counters.received_count += 1;
             apply_cancellation(services, key, &mut message);
-            self.link_message(services, key, &mut message, link);
+            self.backlog.link_message(services, key, &mut message, link);
         }
         None
     }
@@ -249,8 +260,9 @@ impl Inbox {
         let arrival_wall_time = (services.context.io.clock.get_reference_time())
             .filter(|_| copy.task.is_some_and(|part| !part.is_update()))
             .map(|hub_time| hub_time.max(services.now().wall));
-        let message = InboxMessage {
-            body_number: self.next_body_number,
+        let body_number = self.backlog.add_body(services.store_mut(), key, &copy, &body);
+        InboxMessage {
+            body_number,
             send,
             release_count: 0,
             arrival_run_time: Some(services.expiry_time().run_time),
@@ -265,11 +277,7 @@ impl Inbox {
             is_extended: false,
             failed_attempt_count: 0,
             dead_letter_reason: None,
-        };
-        self.next_body_number += 1;
-        services.store_mut().put(&BODIES, &message.body_number, &body);
-        self.accounts.charge_message(key, &message.copy);
-        message
+        }
     }
 
     fn record_later_copy(
@@ -288,13 +296,13 @@ impl Inbox {
         }
         message.send.merge_send(accepted.content.send);
         let has_had_effect = message.is_claimed() || message.task_context.is_some();
-        let reason = if self.sweeps.is_abandoned(key, &message) {
+        let reason = if self.backlog.is_abandoned(key, &message) {
             Some(FailureReason::OutcomeUnknown)
         } else {
             find_arrival_failure(services, key, &accepted).filter(|_| !has_had_effect)
         };
         if let Some(reason) = reason {
-            self.fail_message(services, key, message, reason);
+            self.backlog.fail_message(services, key, message, reason);
             return None;
         }
         if accepted.content.is_withdrawn {
@@ -306,7 +314,7 @@ impl Inbox {
                 .is_some_and(|stored| stored.body == accepted.content.body);
         if !message.is_claimed()
             && (needs_more_space(&message, &accepted.content) || (avoids_rewrite && !keeps_body))
-            && self.exceeds_limit(services, &accepted)
+            && self.admission.exceeds_limit(self.backlog, services, &accepted)
         {
             return Some(build_limit_rejection(&accepted));
         }
@@ -326,12 +334,12 @@ impl Inbox {
         let must_return = match message.state {
             State::AwaitingCopy => true,
             State::AwaitingOwner { .. } => changes_stream && !message.is_cancellation(),
-            _ => changes_stream && self.streams.is_unseen_claim(key, &message),
+            _ => changes_stream && self.backlog.streams.is_unseen_claim(key, &message),
         };
         if must_return {
-            self.return_to_stream(services, key, &mut message, State::Queued);
+            self.backlog.return_to_stream(services, key, &mut message, State::Queued);
         }
-        self.remove_from_order(services.store(), key, &message);
+        self.backlog.remove_from_order(services.store(), key, &message);
         message.ordinal.take_if(|_| changes_stream);
         if !(is_moved || message.follows_gap()) {
             link = message.link;
@@ -343,14 +351,9 @@ impl Inbox {
                 delete_body(services.store_mut(), &message);
                 services.store_mut().put(&BODIES, &message.body_number, &body);
             }
-            self.accounts.release_message(key, &message.copy);
-            message.is_extended |= copy.expires_at > message.copy.expires_at;
-            message.copy = copy;
-            self.accounts.charge_message(key, &message.copy);
-            // A withheld claim may pass the check now.
-            self.consumers.schedule_claimants(key.agent);
+            self.backlog.replace_copy(key, &mut message, copy);
         }
-        self.link_message(services, key, &mut message, link);
+        self.backlog.link_message(services, key, &mut message, link);
         None
     }
 }

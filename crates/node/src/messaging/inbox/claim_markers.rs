@@ -99,11 +99,11 @@ pub fn list_outcome_markers(services: &Services, receipt: &Receipt) -> Vec<Logge
 
 /// The markers of the releases that each detached agent has made. The quota bounds them.
 #[derive(Default)]
-pub struct UnreportedReleases(HashMap<AgentId, Vec<LoggedClaim>>);
+pub(super) struct UnreportedReleases(HashMap<AgentId, Vec<LoggedClaim>>);
 
 impl UnreportedReleases {
     /// Reports that a claimed message returns to its queue. The caller stores `message`.
-    pub(super) fn report_release(
+    pub fn report_release(
         &mut self,
         services: &mut Services,
         key: InboxKey,
@@ -128,7 +128,7 @@ impl UnreportedReleases {
     }
 
     /// An attach without a recovery shows that no other state has claimed the messages meanwhile.
-    pub(super) fn handle_attach(&mut self, services: &mut Services, agent: AgentId) {
+    pub fn handle_attach(&mut self, services: &mut Services, agent: AgentId) {
         if services.is_attached(agent) {
             for marker in self.0.swap_remove(&agent).unwrap_or_default() {
                 services.identity.report_claim(services.context, agent, marker);

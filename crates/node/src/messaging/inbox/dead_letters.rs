@@ -8,32 +8,40 @@ use zoweave_client::types::limits::TARGET_RESPONSE_BYTES;
 use zoweave_client::types::{
     ApiError, BatchResults, DeadLetter, DeliveryKey, ErrorCode, ListQuery, Page,
 };
-use zoweave_protocol::{AgentId, Failure, FailureReason, SendId};
+use zoweave_protocol::{AgentId, FailureReason, Instant, SendId};
 use zoweave_runtime::Store;
 
-use super::Inbox;
-use super::accounts::build_finished_account;
-use super::offers::build_received_message;
+use super::backlog::{Backlog, build_finished_account};
+use super::dispatch::build_received_message;
 use super::sender_checks::{SenderStatus, check_sender};
 use super::tables::{
-    DEAD_LETTER_EXPIRY, DEAD_LETTERS, DeadLetterKey, InboxKey, InboxMessage, State, StoredBody,
+    DEAD_LETTER_EXPIRY, DEAD_LETTERS, DeadLetterKey, InboxKey, InboxMessage, StoredBody,
     StoredDeadLetter, UNCHECKED_RETRIES, delete_body, read_body,
 };
+use crate::messaging::expiry::ExpiryIndex;
 use crate::messaging::services::Services;
 
 /// Long enough for an operator's absence. It bounds the disk space of unattended dead letters.
 pub(super) const RETENTION: Duration = Duration::from_hours(30 * 24);
 
-impl Inbox {
-    pub(super) fn move_to_dead_letters(
+pub(super) struct DeadLetters {
+    expiry: ExpiryIndex<DeadLetterKey>,
+}
+
+impl DeadLetters {
+    pub fn load(store: &Store) -> Self {
+        let min_key = (InboxKey::first_of(AgentId::MIN), SendId::MIN);
+        Self { expiry: ExpiryIndex::load(store, &DEAD_LETTER_EXPIRY, min_key) }
+    }
+
+    /// Takes over the body of `message`, which has no other row.
+    pub fn add_message(
         &mut self,
         services: &mut Services,
         key: InboxKey,
-        mut message: InboxMessage,
+        message: InboxMessage,
         reason: FailureReason,
     ) {
-        let failure = Failure { reason, may_have_been_processed: true };
-        self.record_outcome(services, key, &mut message, Err(failure));
         services.context.counters.dead_letter_count += 1;
         let failed_at = services.now().wall;
         let retained_until = services.context.io.clock.run_time() + RETENTION;
@@ -50,38 +58,12 @@ impl Inbox {
             &key,
             &StoredDeadLetter { reason, failed_at, retained_until, message },
         );
-        self.dead_letter_expiry.insert(store, retained_until, key);
+        self.expiry.insert(store, retained_until, key);
     }
 
-    pub(super) fn retry_dead_letters(
-        &mut self,
-        services: &mut Services,
-        keys: Vec<DeliveryKey>,
-        skips_sender_check: bool,
-    ) -> BatchResults<DeliveryKey> {
-        keys.into_iter()
-            .map(|key| self.retry_dead_letter(services, &key, skips_sender_check).map(|()| key))
-            .collect()
-    }
-
-    /// A task's result or question stays readable through its task.
-    pub(super) fn delete_dead_letters(
-        &mut self,
-        services: &mut Services,
-        keys: Vec<DeliveryKey>,
-    ) -> BatchResults<DeliveryKey> {
-        let delete_one = |delivery_key| {
-            let (key, dead_letter) = find_dead_letter(services, &delivery_key)?;
-            remove_dead_letter(services.store_mut(), key, &dead_letter);
-            self.release_body(services, key.0, dead_letter.message);
-            Ok(delivery_key)
-        };
-        keys.into_iter().map(delete_one).collect()
-    }
-
-    pub(super) fn prune_dead_letters(&mut self, services: &mut Services) {
+    pub fn prune_expired(&mut self, services: &mut Services) {
         let io = &mut *services.context.io;
-        for key in self.dead_letter_expiry.pop_due_by_run_time(io) {
+        for key in self.expiry.pop_due_by_run_time(io) {
             if let Some(dead_letter) = io.store.get(&DEAD_LETTERS, &key)
                 && dead_letter.retained_until <= io.clock.run_time()
             {
@@ -90,51 +72,72 @@ impl Inbox {
         }
     }
 
-    /// Puts the message at the end of its queue. Its sender's outcome stays final.
-    fn retry_dead_letter(
-        &mut self,
-        services: &mut Services,
-        delivery_key: &DeliveryKey,
-        skips_sender_check: bool,
-    ) -> Result<(), ApiError> {
-        let ((key, send_id), dead_letter) = find_dead_letter(services, delivery_key)?;
-        let StoredDeadLetter { reason, mut message, .. } = dead_letter.clone();
-        if let Some(part) = message.copy.task {
-            let task = part.compute_task_id(key.sender, key.id);
-            let message =
-                format!("message {} belongs to task {task}, so it cannot be retried", key.id);
-            return Err(ApiError::new(ErrorCode::TaskEnded, message));
-        }
-        if let Some(state) = services.get_terminal_reason(key.agent) {
-            let message =
-                format!("agent {} cannot receive in the state {state}", delivery_key.agent);
-            return Err(ApiError::new(ErrorCode::InvalidState, message));
-        }
-        if self.get_unfinished(services.store(), key).is_some() {
-            let message = format!("a later message with the id {} is still in the inbox", key.id);
-            return Err(ApiError::new(ErrorCode::InvalidState, message));
-        }
-        if self.sweeps.is_abandoned(key, &message) {
-            let message = format!(
-                "the messages of agent {} are still becoming dead letters",
-                delivery_key.agent
-            );
-            return Err(ApiError::new(ErrorCode::Unavailable, message));
-        }
-        (message.position, message.link.predecessor) = (None, None);
-        message.ordinal = Some(self.allocate_position());
-        message.failed_attempt_count += 1;
-        message.dead_letter_reason.get_or_insert(reason);
-        if skips_sender_check {
-            services.store_mut().put(&UNCHECKED_RETRIES, &message.body_number, &());
-        }
-        require_valid_sender(services, key, &message)?;
-        remove_dead_letter(services.store_mut(), (key, send_id), &dead_letter);
-        self.retried_messages.insert(key);
-        self.accounts.charge_message(key, &message.copy);
-        self.set_state(services.store_mut(), key, &mut message, State::Queued);
-        Ok(())
+    pub fn next_timeout(&self) -> Option<Instant> {
+        self.expiry.next_timeout()
     }
+}
+
+/// A task's result or question stays readable through its task.
+pub(super) fn delete_dead_letters(
+    backlog: &mut Backlog,
+    services: &mut Services,
+    keys: Vec<DeliveryKey>,
+) -> BatchResults<DeliveryKey> {
+    let delete_one = |delivery_key| {
+        let (key, dead_letter) = find_dead_letter(services, &delivery_key)?;
+        remove_dead_letter(services.store_mut(), key, &dead_letter);
+        backlog.task_results.release_body(services, key.0, dead_letter.message);
+        Ok(delivery_key)
+    };
+    keys.into_iter().map(delete_one).collect()
+}
+
+pub(super) fn retry_dead_letters(
+    backlog: &mut Backlog,
+    services: &mut Services,
+    keys: Vec<DeliveryKey>,
+    skips_sender_check: bool,
+) -> BatchResults<DeliveryKey> {
+    keys.into_iter()
+        .map(|key| retry_dead_letter(backlog, services, &key, skips_sender_check).map(|()| key))
+        .collect()
+}
+
+/// Puts the message at the end of its queue. Its sender's outcome stays final.
+fn retry_dead_letter(
+    backlog: &mut Backlog,
+    services: &mut Services,
+    delivery_key: &DeliveryKey,
+    skips_sender_check: bool,
+) -> Result<(), ApiError> {
+    let ((key, send_id), dead_letter) = find_dead_letter(services, delivery_key)?;
+    let StoredDeadLetter { reason, mut message, .. } = dead_letter.clone();
+    if let Some(part) = message.copy.task {
+        let task = part.compute_task_id(key.sender, key.id);
+        let message = format!("message {} belongs to task {task}, so it cannot be retried", key.id);
+        return Err(ApiError::new(ErrorCode::TaskEnded, message));
+    }
+    if let Some(state) = services.get_terminal_reason(key.agent) {
+        let message = format!("agent {} cannot receive in the state {state}", delivery_key.agent);
+        return Err(ApiError::new(ErrorCode::InvalidState, message));
+    }
+    if backlog.get_unfinished(services.store(), key).is_some() {
+        let message = format!("a later message with the id {} is still in the inbox", key.id);
+        return Err(ApiError::new(ErrorCode::InvalidState, message));
+    }
+    if backlog.is_abandoned(key, &message) {
+        let message =
+            format!("the messages of agent {} are still becoming dead letters", delivery_key.agent);
+        return Err(ApiError::new(ErrorCode::Unavailable, message));
+    }
+    backlog.prepare_retry(&mut message, reason);
+    if skips_sender_check {
+        services.store_mut().put(&UNCHECKED_RETRIES, &message.body_number, &());
+    }
+    require_valid_sender(services, key, &message)?;
+    remove_dead_letter(services.store_mut(), (key, send_id), &dead_letter);
+    backlog.add_retry(services.store_mut(), key, message);
+    Ok(())
 }
 
 /// A pending check is repeated at the claim, and its failure makes the message a dead letter again.

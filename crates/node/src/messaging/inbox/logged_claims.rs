@@ -8,9 +8,10 @@ use zoweave_protocol::session_log::{MAX_CLAIM_COUNT, SessionEntry};
 use zoweave_protocol::{AgentId, StateVersion, Timestamp};
 use zoweave_runtime::scheduling::{Cost, Job};
 
+use super::backlog::Backlog;
 use super::claim_markers::{list_claim_markers, list_outcome_markers, list_release_overrides};
+use super::receipts::build_outcome_receipt;
 use super::tables::{FINISHED, FinishedMessage, InboxKey, InboxMessage, UNFINISHED};
-use super::{Inbox, build_outcome_receipt};
 use crate::messaging::outbox::{FactKey, read_logged_facts};
 use crate::messaging::services::Services;
 
@@ -19,7 +20,7 @@ const PAGE_LENGTH: usize = 256;
 
 /// The scans that collect the whole entries which the session log lacks.
 #[derive(Default)]
-pub struct ClaimCollections(HashMap<AgentId, Collection>);
+pub(super) struct ClaimCollections(HashMap<AgentId, Collection>);
 
 struct Collection {
     entry: SessionEntry,
@@ -39,7 +40,7 @@ impl ClaimCollections {
     }
 
     /// `pruned_until` is the latest expiry of any deleted record.
-    pub(super) fn flush(&mut self, services: &mut Services, pruned_until: Timestamp) {
+    pub fn flush(&mut self, services: &mut Services, pruned_until: Timestamp) {
         while let Some((&agent, collection)) = self.0.last_mut()
             && services.context.io.budget.try_charge(COLLECTION, Cost::of_rows(1))
         {
@@ -105,22 +106,20 @@ impl Collection {
     }
 }
 
-impl Inbox {
-    /// Returns the version whose confirmation lets the claimed `message` be offered.
-    pub(super) fn report_claim(
-        &self,
-        services: &mut Services,
-        key: InboxKey,
-        message: &InboxMessage,
-    ) -> StateVersion {
-        let has_overtaken =
-            message.is_task_update() && self.streams.has_earlier_unclaimed(key, message);
-        for marker in list_claim_markers(services, key, message, has_overtaken) {
-            services.identity.report_claim(services.context, key.agent, marker);
-        }
-        let claim = services.build_claim(key.agent, key.sender, key.id, message.copy.expires_at);
-        services.identity.report_claim(services.context, key.agent, claim)
+/// Returns the version whose confirmation lets the claimed `message` be offered.
+pub(super) fn report_claim(
+    backlog: &Backlog,
+    services: &mut Services,
+    key: InboxKey,
+    message: &InboxMessage,
+) -> StateVersion {
+    let has_overtaken =
+        message.is_task_update() && backlog.streams.has_earlier_unclaimed(key, message);
+    for marker in list_claim_markers(services, key, message, has_overtaken) {
+        services.identity.report_claim(services.context, key.agent, marker);
     }
+    let claim = services.build_claim(key.agent, key.sender, key.id, message.copy.expires_at);
+    services.identity.report_claim(services.context, key.agent, claim)
 }
 
 /// Deletes the imported claim of the delivered message `finished`, if `send` has other content and

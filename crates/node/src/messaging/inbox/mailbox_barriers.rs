@@ -8,7 +8,6 @@ use zoweave_protocol::wire::relay::{MAILBOX_BARRIER_TIMEOUT, StreamId};
 use zoweave_protocol::{AgentId, HubId, Instant, Now};
 use zoweave_runtime::LinkId;
 
-use super::Inbox;
 use super::tables::InboxKey;
 use crate::messaging::services::Services;
 
@@ -85,16 +84,16 @@ impl MailboxBarriers {
             false
         })
     }
-}
 
-impl Inbox {
-    pub fn handle_mailbox_barrier(&mut self, services: &Services, link: LinkId, stream: StreamId) {
+    /// Returns whether the hub has answered a barrier that was requested.
+    pub fn record_answer(&mut self, services: &Services, link: LinkId, stream: StreamId) -> bool {
         if services.identity.get_attached(stream.recipient).is_some_and(|agent| agent.link == link)
-            && let Some(barriers) = self.mailbox_barriers.0.get_mut(&stream.recipient)
+            && let Some(barriers) = self.0.get_mut(&stream.recipient)
             && let Some(is_answered) = barriers.answers.get_mut(&stream.sender)
         {
             *is_answered = true;
-            self.handle_finished_lookup(stream.sender);
+            return true;
         }
+        false
     }
 }

@@ -10,7 +10,7 @@ use zoweave_protocol::{
 use zoweave_runtime::store::Migration;
 use zoweave_runtime::{Store, Table};
 
-use super::accounts::build_finished_account;
+use super::backlog::build_finished_account;
 use super::dead_letters::RETENTION;
 use super::pruning::{MIGRATED_BUCKET, add_to_bucket};
 use super::send_comparison::RecordedSend;

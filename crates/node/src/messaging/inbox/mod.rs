@@ -1,183 +1,120 @@
 //! The durable inbox: records each message once, and offers it to one consumer, in order.
 //!
-//! A message's row is the only durable state. The queues and claims in memory are indexes of those
-//! rows, and [`Inbox::set_state`] keeps the two equal.
+//! [`Inbox`] only routes inputs to its parts. Each part owns its state, and works on the [`Backlog`].
+//!
+//! | Part | Job |
+//! |---|---|
+//! | [`Admission`] | Decides whether a message enters, or waits at the hub |
+//! | [`Recorder`] | Records a copy as a new message, a duplicate or a failure |
+//! | [`Backlog`] | Keeps the unfinished messages in order, and replaces each with its outcome |
+//! | [`Dispatcher`] | Claims and offers messages, and applies consumers' settlements |
+//! | [`Pruner`], [`Sweeps`] | Fail the messages that no consumer may get, and delete old records |
+//! | [`ClaimCollections`], [`ReceiptResealing`] | Repeat recorded outcomes for the session log and for senders |
 
-mod accounts;
+mod admission;
 mod arrival;
-mod backpressure;
-mod claim_ahead;
+mod backlog;
 mod claim_markers;
-mod claims;
-mod consumers;
-mod credit;
 mod dead_letters;
-mod downtime_expiry;
-mod lease_clock;
+mod dispatch;
+mod expiry;
 mod logged_claims;
 mod mailbox_barriers;
 pub mod migrations;
-mod offers;
-mod order;
-mod poll;
 mod probes;
 mod pruning;
 mod queues;
 mod receipt_resealing;
+mod receipts;
 mod send_comparison;
 mod sender_checks;
-mod settle;
-mod streams;
+mod sweeps;
 mod tables;
 mod task_effects;
 mod task_results;
-mod task_routes;
 mod unused_queues;
-mod validity;
 
-use std::collections::{BTreeMap, BTreeSet};
+use zoweave_client::types::{ApiError, TaskDetails};
+use zoweave_protocol::wire::relay::{Location, Probe, Refusal, StreamId, TransferAnswer};
+use zoweave_protocol::{AgentId, Instant, MessageId, Name, Timestamp};
+use zoweave_runtime::{LinkId, RequestId, Store};
 
-use zoweave_protocol::collections::HashMap;
-use zoweave_protocol::content::{Disposition, TaskPart};
-use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::{
-    AgentId, Failure, Instant, MessageId, Name, SendId, StateVersion, TaskId, Timestamp,
-};
-use zoweave_runtime::{RequestId, Store, Timers};
-
-use self::accounts::{Accounts, build_finished_account};
-use self::claim_ahead::ConfirmationTimer;
-use self::claim_markers::UnreportedReleases;
+use self::admission::{Admission, LinkStream};
+use self::arrival::Recorder;
+use self::backlog::Backlog;
+pub use self::backlog::read_claims;
 pub(super) use self::claim_markers::list_outcome_markers;
-pub use self::claims::read_claims;
-use self::consumers::{Claim, Consumers};
-use self::credit::WithheldCredit;
-use self::downtime_expiry::DowntimeExpiry;
+use self::dispatch::Dispatcher;
 use self::logged_claims::ClaimCollections;
-use self::mailbox_barriers::MailboxBarriers;
-use self::order::Gaps;
+use self::pruning::Pruner;
 pub(super) use self::receipt_resealing::ReceiptResealing;
 pub(super) use self::send_comparison::{derive_legacy_send_id, find_answered_expiry, is_claimed};
-use self::sender_checks::PendingChecks;
-use self::settle::{OverdueSettlements, Settlements};
-use self::streams::Streams;
+use self::sweeps::Sweeps;
 pub(super) use self::tables::TaskStream;
-use self::tables::{
-    BODIES, DEAD_LETTER_EXPIRY, DeadLetterKey, EXPIRY, FINISHED, FinishedMessage, InboxKey,
-    InboxMessage, PRUNED_UNTIL, ResultKey, State, TASK_RESULT_EXPIRY, UNCHECKED_RETRIES,
-    UNFINISHED,
-};
-use self::task_routes::TaskRoutes;
-use self::unused_queues::UnusedQueues;
-use self::validity::Sweeps;
-use super::expiry::ExpiryIndex;
-use super::paged_scan::PagedScan;
 use super::services::Services;
-use super::transport::Receipt;
+use super::tasks::{Task, TaskKey};
+use super::transport::AcceptedMessage;
 use super::usage::Usage;
 use crate::command::InboxCommand;
 
 pub(super) struct Inbox {
-    accounts: Accounts,
-    gaps: Gaps,
-    streams: Streams,
-    /// The first message of each stream that can be claimed, by agent, queue and turn.
-    ready: BTreeMap<(AgentId, Option<Name>, u64), ReadyMessage>,
-    /// When each message in [`State::Delayed`] returns to its queue.
-    delays: Timers<InboxKey>,
-    pending_checks: PendingChecks,
-    mailbox_barriers: MailboxBarriers,
-    task_routes: TaskRoutes,
-    unused_queues: UnusedQueues,
+    backlog: Backlog,
+    admission: Admission,
+    dispatcher: Dispatcher,
+    pruner: Pruner,
     sweeps: Sweeps,
-    withheld_credit: WithheldCredit,
-    /// For each agent that had claims at its latest attach, the version that reports them again.
-    reported_claim_versions: HashMap<AgentId, StateVersion>,
-    pub claim_collections: ClaimCollections,
+    claim_collections: ClaimCollections,
     pub receipt_resealing: ReceiptResealing,
-    confirmation_timer: ConfirmationTimer,
-    /// The unfinished messages that were dead letters.
-    retried_messages: BTreeSet<InboxKey>,
-    pub unreported_releases: UnreportedReleases,
-    consumers: Consumers,
-    settlements: Settlements,
-    overdue_settlements: OverdueSettlements,
-    next_body_number: u64,
-    /// The counter for positions, ordinals and turns.
-    next_position: u64,
-    pruned_until: Timestamp,
-    expiry: ExpiryIndex<InboxKey>,
-    downtime_expiry: DowntimeExpiry,
-    dead_letter_expiry: ExpiryIndex<DeadLetterKey>,
-    result_expiry: ExpiryIndex<ResultKey>,
-}
-
-struct ReadyMessage {
-    sender: AgentId,
-    id: MessageId,
-    accepted_at: Timestamp,
 }
 
 impl Inbox {
     pub fn load(store: &Store, now: Instant) -> Self {
-        let min_key = InboxKey::first_of(AgentId::MIN);
-        let last_body = store.find_last_key(&BODIES);
-        let sweeps = Sweeps::load(store);
-        let next_body_number =
-            last_body.map_or(0, |number| number + 1).max(sweeps.min_new_body_number());
-        let mut inbox = Self {
-            accounts: Accounts::default(),
-            ready: BTreeMap::new(),
-            delays: Timers::new(),
-            pending_checks: PendingChecks::default(),
-            mailbox_barriers: MailboxBarriers::default(),
-            gaps: Gaps::default(),
-            streams: Streams::default(),
-            task_routes: TaskRoutes::default(),
-            unused_queues: UnusedQueues::default(),
+        let (backlog, mut sweeps) = (Backlog::load(store, now), Sweeps::default());
+        backlog.iter_abandoned_agents().for_each(|agent| sweeps.start_sweep(agent));
+        Self {
+            backlog,
+            admission: Admission::default(),
+            dispatcher: Dispatcher::default(),
+            pruner: Pruner::load(store),
             sweeps,
-            withheld_credit: WithheldCredit::default(),
-            reported_claim_versions: HashMap::default(),
             claim_collections: ClaimCollections::default(),
             receipt_resealing: ReceiptResealing::default(),
-            confirmation_timer: ConfirmationTimer::default(),
-            retried_messages: BTreeSet::new(),
-            unreported_releases: UnreportedReleases::default(),
-            consumers: Consumers::default(),
-            settlements: Settlements::default(),
-            overdue_settlements: OverdueSettlements::default(),
-            next_body_number,
-            next_position: 0,
-            pruned_until: store.get(&PRUNED_UNTIL, &()).unwrap_or_default(),
-            expiry: ExpiryIndex::load(store, &EXPIRY, min_key).with_urgency(),
-            downtime_expiry: DowntimeExpiry::default(),
-            dead_letter_expiry: ExpiryIndex::load(
-                store,
-                &DEAD_LETTER_EXPIRY,
-                (min_key, SendId::MIN),
-            ),
-            result_expiry: ExpiryIndex::load(store, &TASK_RESULT_EXPIRY, (min_key, TaskId::MIN)),
-        };
-        inbox.load_task_owners(store);
-        let mut scan = PagedScan::new(..);
-        while let Some(rows) = scan.read_page(store, &UNFINISHED) {
-            for (key, message) in rows {
-                let last_position = message.position.max(message.ordinal).unwrap_or(0);
-                inbox.next_position = inbox.next_position.max(last_position + 1);
-                inbox.accounts.charge_message(key, &message.copy);
-                if message.follows_gap() {
-                    inbox.gaps.add_candidate(key);
-                }
-                inbox.downtime_expiry.add_message(&message);
-                inbox.add_to_indexes(key, &message);
-                inbox.streams.add_loaded_claim(key, &message);
-                if message.dead_letter_reason.is_some() {
-                    inbox.retried_messages.insert(key);
-                }
-            }
         }
-        inbox.consumers.start_leases(now);
-        inbox
+    }
+
+    /// Checks whether a message of `stream` is worth opening.
+    pub fn admit_stream(
+        &mut self,
+        services: &mut Services,
+        stream: LinkStream,
+        id: MessageId,
+    ) -> Result<(), Refusal> {
+        self.admission.admit_stream(&self.backlog, services, stream, id)
+    }
+
+    /// Records a message unless the hub should keep it, and returns the answer for the hub.
+    pub fn receive_message(
+        &mut self,
+        services: &mut Services,
+        stream: LinkStream,
+        accepted: AcceptedMessage,
+    ) -> TransferAnswer {
+        let Self { backlog, admission, dispatcher, pruner, .. } = self;
+        if let Err(refusal) = admission.admit_message(backlog, services, stream, &accepted) {
+            return TransferAnswer::Refused(refusal);
+        }
+        let queue = (accepted.header.recipient, accepted.content.queue.clone());
+        let reserve_charge = admission.compute_reserve_charge(backlog, services, &accepted);
+        let (barriers, pruned_until) = (&mut dispatcher.barriers, pruner.pruned_until());
+        Recorder { backlog, barriers, admission, pruned_until }.record_message(services, accepted);
+        if let Some(byte_count) = reserve_charge {
+            admission.charge_reserve(services.now().monotonic, byte_count);
+        }
+        TransferAnswer::Accepted(admission.update_credit(backlog, services, stream, queue))
+    }
+
+    pub fn answer_probe(&self, services: &mut Services, probe: &Probe) -> Location {
+        probes::answer_probe(&self.backlog, services, probe)
     }
 
     pub fn handle_command(
@@ -186,320 +123,166 @@ impl Inbox {
         request: RequestId,
         command: InboxCommand,
     ) {
+        let Self { backlog, dispatcher, .. } = self;
         let reply = match command {
-            InboxCommand::Poll(poll) => match self.start_poll(services, request, poll) {
-                Ok(()) => return,
-                Err(error) => error.into(),
-            },
+            InboxCommand::Poll(poll) => {
+                match dispatcher.start_poll(backlog, services, request, poll) {
+                    Ok(()) => return,
+                    Err(error) => error.into(),
+                }
+            }
             InboxCommand::Settle { settlement, request: keys } => {
-                return self.start_settlement(services, request, settlement, keys);
+                let settlements = &mut dispatcher.settlements;
+                return settlements.start_settlement(backlog, services, request, settlement, keys);
             }
             InboxCommand::WithdrawResponse { consumer, cursor } => {
-                self.withdraw_response(services, &consumer, &cursor);
+                dispatch::withdraw_response(backlog, services, &consumer, &cursor);
                 crate::Reply::Settled(Vec::new())
             }
-            InboxCommand::ListQueues(query) => self.list_queues(services, &query).into(),
+            InboxCommand::ListQueues(query) => {
+                queues::list_queues(backlog, services, &query).into()
+            }
             InboxCommand::ListDeadLetters(query) => {
                 dead_letters::list_dead_letters(services, &query).into()
             }
             InboxCommand::RetryDeadLetters(keys) => {
-                self.retry_dead_letters(services, keys, false).into()
+                dead_letters::retry_dead_letters(backlog, services, keys, false).into()
             }
             InboxCommand::RetryDeadLettersUnchecked(keys) => {
-                self.retry_dead_letters(services, keys, true).into()
+                dead_letters::retry_dead_letters(backlog, services, keys, true).into()
             }
             InboxCommand::DeleteDeadLetters(keys) => {
-                self.delete_dead_letters(services, keys).into()
+                dead_letters::delete_dead_letters(backlog, services, keys).into()
             }
         };
         services.context.io.reply(request, reply);
     }
 
-    pub fn handle_attach(&mut self, services: &mut Services, agent: AgentId) {
-        self.mailbox_barriers.reset_barriers(agent, services.now().monotonic);
-        self.unreported_releases.handle_attach(services, agent);
-        self.receipt_resealing.handle_attach(agent);
-        // A report of an earlier epoch may have been lost, although a later version is confirmed.
-        for key in self.consumers.list_claims(agent) {
-            if let Some(message) = self.get_unfinished(services.store(), key) {
-                let version = match mutation::is_removed(Rule::StoredClaimIsReportedAgain) {
-                    true => services.identity.request_confirmation(services.context, agent),
-                    false => self.report_claim(services, key, &message),
-                };
-                self.reported_claim_versions.insert(agent, version);
-            }
-        }
-        if self.accounts.recipients.has_messages(&agent) {
-            self.consumers.notify_subscribers(agent, |_| true);
-        }
-        self.handle_confirmation(services, agent);
-    }
-
-    /// Undoes the claims that no consumer has seen, so that they pass the checks again later.
-    pub fn handle_detach(&mut self, services: &mut Services, agent: AgentId) {
-        self.confirmation_timer.discard_sample(agent);
-        for consumer in self.consumers.list_subscribers(agent) {
-            self.release_unseen_claims(services, &consumer, Some(agent));
-        }
-    }
-
-    pub fn handle_confirmation(&mut self, services: &mut Services, agent: AgentId) {
-        if let Some(version) =
-            services.identity.get_agent(agent).map(|agent| agent.confirmed_version())
-        {
-            self.confirmation_timer.record_confirmation(agent, version, services.now().monotonic);
-            services.receipts.handle_confirmation(agent, version);
-        }
-        self.consumers.schedule_subscribers(agent);
-        self.advance_settlements(services, agent);
-    }
-
-    pub fn total_usage(&self) -> Usage {
-        self.accounts.total
-    }
-
-    pub fn schedule_all_consumers(&mut self) {
-        self.consumers.schedule_all();
+    pub fn cancel_command(&mut self, services: &mut Services, request: RequestId) {
+        dispatch::cancel_poll(&mut self.backlog, services, request);
     }
 
     pub fn flush(&mut self, services: &mut Services) {
-        self.reindex_loaded_messages(services);
-        self.prune_expired(services);
-        self.prune_dead_letters(services);
-        self.prune_task_results(services);
-        self.continue_sweeps(services);
-        self.resume_pending_checks(services.now().monotonic);
-        self.requeue_delayed_messages(services);
-        self.fail_requests_of_unused_queues(services);
-        self.propagate_ordinals(services);
-        self.answer_timed_out_settlements(services);
-        self.serve_consumers(services);
-        self.claim_collections.flush(services, self.pruned_until);
-        self.grant_credit(services);
+        let Self { backlog, dispatcher, .. } = self;
+        self.pruner.prune_expired(backlog, services);
+        backlog.dead_letters.prune_expired(services);
+        backlog.task_results.prune_expired(services);
+        self.sweeps.continue_sweeps(backlog, services);
+        backlog.resume_pending_checks(services.now().monotonic);
+        backlog.requeue_delayed_messages(services);
+        unused_queues::fail_requests_of_unused_queues(backlog, services);
+        backlog.propagate_ordinals(services);
+        dispatcher.settlements.answer_timed_out_calls(backlog, services);
+        dispatcher.serve_consumers(backlog, services);
+        self.claim_collections.flush(services, self.pruner.pruned_until());
+        self.admission.grant_credit(backlog, services);
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
         let timeouts = [
-            self.consumers.next_timeout(),
-            self.settlements.next_deadline(),
-            self.next_refusal_check(),
-            self.expiry.next_timeout(),
-            self.downtime_expiry.next_timeout(),
-            self.dead_letter_expiry.next_timeout(),
-            self.result_expiry.next_timeout(),
-            self.delays.next(),
-            self.pending_checks.next_timeout(),
-            self.unused_queues.next_timeout(),
+            self.backlog.next_timeout(),
+            self.dispatcher.settlements.next_timeout(),
+            self.admission.next_timeout(),
         ];
         timeouts.into_iter().flatten().min()
     }
 
-    fn get_first_ready(&self, agent: AgentId, queue: &Option<Name>) -> Option<InboxKey> {
-        let &ReadyMessage { sender, id, .. } = self.iter_ready(agent, queue).next()?;
-        Some(InboxKey { agent, sender, id })
+    pub fn total_usage(&self) -> Usage {
+        self.backlog.accounts.total_usage()
     }
 
-    fn iter_ready(
+    /// Returns when the node accepted the oldest message that waits for a consumer.
+    pub fn find_oldest_accepted_at(&self) -> Option<Timestamp> {
+        self.backlog.streams.find_oldest_accepted_at()
+    }
+
+    pub fn handle_attach(&mut self, services: &mut Services, agent: AgentId) {
+        self.backlog.unreported_releases.handle_attach(services, agent);
+        self.receipt_resealing.handle_attach(agent);
+        self.dispatcher.handle_attach(&mut self.backlog, services, agent);
+    }
+
+    pub fn handle_detach(&mut self, services: &mut Services, agent: AgentId) {
+        self.dispatcher.handle_detach(&mut self.backlog, services, agent);
+    }
+
+    pub fn handle_confirmation(&mut self, services: &mut Services, agent: AgentId) {
+        self.dispatcher.handle_confirmation(&mut self.backlog, services, agent);
+    }
+
+    pub fn handle_recovery(&mut self, services: &mut Services, agent: AgentId) {
+        self.backlog.unreported_releases.discard_markers(agent);
+        self.backlog.fail_claimed_messages(services, agent);
+    }
+
+    pub fn fail_claimed_messages(&mut self, services: &mut Services, agent: AgentId) {
+        self.backlog.fail_claimed_messages(services, agent);
+    }
+
+    /// Makes dead letters of the unclaimed messages of an agent that will not attach again.
+    pub fn abandon_messages(&mut self, services: &mut Services, agent: AgentId) {
+        if self.backlog.accounts.has_recipient(agent) {
+            self.backlog.abandon_messages(services.store_mut(), agent);
+            self.sweeps.start_sweep(agent);
+        }
+    }
+
+    /// Collects the agent's whole entry for the session log.
+    pub fn collect_claims(&mut self, agent: AgentId) {
+        self.claim_collections.start_collection(agent);
+    }
+
+    /// `None` stands for all agents or all senders.
+    pub fn handle_access_change(
+        &mut self,
+        services: &mut Services,
+        agent: Option<AgentId>,
+        sender: Option<AgentId>,
+    ) {
+        self.sweeps.handle_access_change(&mut self.backlog, services, agent, sender);
+    }
+
+    pub fn handle_finished_lookup(&mut self, sender: AgentId) {
+        self.backlog.pending_checks.resume_sender(sender);
+    }
+
+    pub fn handle_mailbox_barrier(&mut self, services: &Services, link: LinkId, stream: StreamId) {
+        if self.dispatcher.barriers.record_answer(services, link, stream) {
+            self.backlog.pending_checks.resume_sender(stream.sender);
+        }
+    }
+
+    pub fn reset_credit(&mut self, link: LinkId) {
+        self.admission.reset_credit(link);
+    }
+
+    pub fn schedule_all_consumers(&mut self) {
+        self.backlog.consumers.schedule_all();
+    }
+
+    pub fn describe_task(
         &self,
-        agent: AgentId,
-        queue: &Option<Name>,
-    ) -> impl Iterator<Item = &ReadyMessage> {
-        let range = (agent, queue.clone(), 0)..=(agent, queue.clone(), u64::MAX);
-        self.ready.range(range).map(|(_, message)| message)
+        services: &Services,
+        key: TaskKey,
+        task: &Task,
+    ) -> Result<Box<TaskDetails>, ApiError> {
+        task_results::describe_task(&self.backlog, services, key, task)
     }
 
-    fn allocate_position(&mut self) -> u64 {
-        self.next_position += 1;
-        self.next_position - 1
-    }
-
-    /// Changes the state of an unfinished message, and stores it.
-    fn set_state(
-        &mut self,
-        store: &mut Store,
-        key: InboxKey,
-        message: &mut InboxMessage,
-        state: State,
-    ) {
-        self.remove_from_indexes(store, key, message);
-        message.state = state;
-        self.add_to_indexes(key, message);
-        store.put(&UNFINISHED, &key, message);
-    }
-
-    fn add_to_indexes(&mut self, key: InboxKey, message: &InboxMessage) {
-        let queue = &message.copy.queue;
-        let position = message.position.unwrap_or_default();
-        self.add_to_order(key, message);
-        match &message.state {
-            State::Queued | State::AwaitingCopy | State::AwaitingOwner { .. } => {}
-            State::Delayed => self.delays.set(key, Instant::default()),
-            State::Claimed { consumer, lease } => {
-                self.accounts.claims.add_message((key.agent, queue.clone()), 0);
-                let is_exclusive = lease.redeliver
-                    && message.failed_attempt_count > 0
-                    && message.is_last_attempt(*lease);
-                self.consumers.add_claim(
-                    consumer,
-                    *lease,
-                    Claim { key, may_be_ahead: message.may_be_claimed_ahead(), since: None },
-                    position,
-                    is_exclusive,
-                );
-            }
-        }
-    }
-
-    /// Leaves the message in the state [`State::Queued`].
-    fn remove_from_indexes(&mut self, store: &Store, key: InboxKey, message: &mut InboxMessage) {
-        let position = message.position.unwrap_or_default();
-        self.remove_from_order(store, key, message);
-        match std::mem::replace(&mut message.state, State::Queued) {
-            State::Queued | State::AwaitingCopy | State::AwaitingOwner { .. } => {}
-            State::Delayed => self.delays.cancel(&key),
-            State::Claimed { consumer, .. } => {
-                self.accounts.claims.remove_message((key.agent, message.copy.queue.clone()), 0);
-                self.consumers.remove_claim(&consumer, position);
-                if self.streams.remove_unseen_claim(key, message).is_some() {
-                    self.consumers.schedule_claimants(key.agent);
-                }
-            }
-        }
-    }
-
-    /// Finishes a message that does not become a dead letter.
-    fn finish_message(
+    pub fn transfer_task(
         &mut self,
         services: &mut Services,
-        key: InboxKey,
-        mut message: InboxMessage,
-        result: Result<(), Failure>,
-    ) {
-        self.record_outcome(services, key, &mut message, result);
-        self.release_body(services, key, message);
+        stream: TaskStream,
+        consumer: Name,
+    ) -> Result<(), ApiError> {
+        self.backlog.transfer_task(services, stream, consumer)
     }
 
-    /// Replaces an unfinished message's row with its deduplication record, and queues its receipt.
-    fn record_outcome(
-        &mut self,
-        services: &mut Services,
-        key: InboxKey,
-        message: &mut InboxMessage,
-        result: Result<(), Failure>,
-    ) {
-        let was_claimed_in_order =
-            message.is_claimed() && !message.is_task_update() && !message.follows_gap();
-        self.remove_from_indexes(services.store(), key, message);
-        self.accounts.release_message(key, &message.copy);
-        services.store_mut().delete(&UNFINISHED, &key);
-        if message.dead_letter_reason.is_some() {
-            self.retried_messages.remove(&key);
-            services.store_mut().delete(&UNCHECKED_RETRIES, &message.body_number);
-        } else {
-            let finished = FinishedMessage {
-                result,
-                send: message.send,
-                release_count: message.release_count,
-                expires_at: message.copy.expires_at,
-                retained_until: services
-                    .context
-                    .io
-                    .clock
-                    .compute_retention_deadline(message.copy.expires_at),
-                recipient_sequence_number: message.recipient_sequence_number,
-                is_extended: message.is_extended,
-                was_claimed_in_order,
-                link: message.link,
-                sender_hub: message.copy.sender_hub,
-                follows_task_end: false,
-            };
-            store_outcome(services, key, message.copy.task, finished);
-        }
-        self.gaps.notify_successors(key);
-        self.handle_finished_task_message(services, key, message);
+    pub fn release_task(&mut self, services: &mut Services, stream: TaskStream) {
+        self.backlog.release_task(services, stream);
     }
 
-    fn get_unfinished(&self, store: &Store, key: InboxKey) -> Option<InboxMessage> {
-        self.accounts.recipients.has_messages(&key.agent).then(|| store.get(&UNFINISHED, &key))?
-    }
-}
-
-/// Writes the deduplication record and queues the receipt. A failure can end the message's task.
-fn store_outcome(
-    services: &mut Services,
-    key: InboxKey,
-    task: Option<TaskPart>,
-    mut finished: FinishedMessage,
-) {
-    let task = task_effects::filter_current_task(services, key, task, finished.send);
-    finished.follows_task_end = finished.result.is_err()
-        && task.is_some_and(|part| task_effects::is_ended_by_application(services, key, part));
-    services
-        .store_mut()
-        .charge_account(&build_finished_account(finished.sender_hub, key.sender), 0);
-    services.store_mut().put(&FINISHED, &key, &finished);
-    queue_outcome(services, key, finished);
-    if let (Some(part), Err(failure)) = (task, finished.result) {
-        let task_key = key.to_task_stream(part).key();
-        services.tasks.handle_receive_failure(
-            services.context,
-            task_key,
-            key.sender,
-            failure.reason,
-        );
-    }
-}
-
-fn queue_outcome(services: &mut Services, key: InboxKey, finished: FinishedMessage) {
-    services.receipts.push(build_outcome_receipt(key, finished));
-}
-
-fn build_outcome_receipt(key: InboxKey, finished: FinishedMessage) -> Receipt {
-    let receipt = build_receipt(key, finished.expires_at, Disposition::Finished(finished.result));
-    let recipient_sequence_number = finished.recipient_sequence_number;
-    // Otherwise a backup could process a failed message, even after its successors.
-    let needs_logged_claim = (finished.result.is_err()
-        && !mutation::is_removed(Rule::UnprocessedOutcomeIsLogged))
-        || (finished.is_extended && !mutation::is_removed(Rule::ExtendedRecordIsLogged));
-    let send = finished.send.latest;
-    Receipt {
-        send,
-        recipient_sequence_number,
-        needs_logged_claim,
-        is_in_order: finished.was_claimed_in_order
-            && !finished.is_extended
-            && finished.link.predecessor.is_none(),
-        follows_task_end: finished.follows_task_end,
-        ..receipt
-    }
-}
-
-fn queue_receipt(
-    services: &mut Services,
-    key: InboxKey,
-    expires_at: Timestamp,
-    disposition: Disposition,
-) {
-    services.receipts.push(build_receipt(key, expires_at, disposition));
-}
-
-fn build_receipt(
-    key: InboxKey,
-    message_expires_at: Timestamp,
-    disposition: Disposition,
-) -> Receipt {
-    let InboxKey { agent, sender: peer, id: message_id } = key;
-    Receipt {
-        agent,
-        peer,
-        message_id,
-        message_expires_at,
-        send: None,
-        recipient_sequence_number: 0,
-        needs_logged_claim: false,
-        is_in_order: false,
-        is_resealed: false,
-        follows_task_end: false,
-        disposition,
+    pub fn release_ended_task(&mut self, services: &mut Services, stream: TaskStream) {
+        self.backlog.release_ended_task(services, stream);
     }
 }

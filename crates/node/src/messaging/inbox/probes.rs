@@ -3,45 +3,41 @@
 use zoweave_protocol::wire::relay::{Location, Probe, ProbePurpose};
 
 use super::arrival::may_have_moved;
+use super::backlog::Backlog;
+use super::receipts::queue_outcome;
 use super::tables::{FINISHED, InboxKey, State};
-use super::{Inbox, queue_outcome};
 use crate::messaging::services::Services;
 
-impl Inbox {
-    /// Returns [`Location::Missing`] whenever a new copy would change anything. A probe has no
-    /// signature, so it changes no row, and an outcome leaves only in a sealed receipt.
-    pub fn answer_probe(
-        &self,
-        services: &mut Services,
-        Probe { header, purpose, .. }: &Probe,
-    ) -> Location {
-        let key =
-            InboxKey { agent: header.recipient, sender: header.sender, id: header.message_id };
-        // Only the sender's own hub has seen that the message exists.
-        let sender = services.pins.get_peer(services.context, header.sender);
-        if sender.is_none_or(|sender| sender.home != header.sender_hub) {
-            return Location::Missing;
+/// Returns [`Location::Missing`] whenever a new copy would change anything. A probe has no
+/// signature, so it changes no row, and an outcome leaves only in a sealed receipt.
+pub(super) fn answer_probe(
+    backlog: &Backlog,
+    services: &mut Services,
+    Probe { header, purpose, .. }: &Probe,
+) -> Location {
+    let key = InboxKey { agent: header.recipient, sender: header.sender, id: header.message_id };
+    // Only the sender's own hub has seen that the message exists.
+    let sender = services.pins.get_peer(services.context, header.sender);
+    if sender.is_none_or(|sender| sender.home != header.sender_hub) {
+        return Location::Missing;
+    }
+    if let Some(message) = backlog.get_unfinished(services.store(), key) {
+        let needs_link = message.follows_gap()
+            && (*purpose == ProbePurpose::LocateFirst
+                || backlog.is_predecessor_missing(services, key, message.link));
+        return match message.state {
+            _ if needs_link || message.dead_letter_reason.is_some() => Location::Missing,
+            _ if may_have_moved(header, message.link, message.copy.expires_at) => Location::Missing,
+            State::Claimed { .. } => Location::Claimed,
+            State::AwaitingCopy => Location::Missing,
+            _ => Location::Queued,
+        };
+    }
+    match services.store().get(&FINISHED, &key) {
+        Some(finished) if finished.expires_at >= header.expires_at => {
+            queue_outcome(services, key, finished);
+            Location::Finished
         }
-        if let Some(message) = self.get_unfinished(services.store(), key) {
-            let needs_link = message.follows_gap()
-                && (*purpose == ProbePurpose::LocateFirst
-                    || self.is_predecessor_missing(services, key, message.link));
-            return match message.state {
-                _ if needs_link || message.dead_letter_reason.is_some() => Location::Missing,
-                _ if may_have_moved(header, message.link, message.copy.expires_at) => {
-                    Location::Missing
-                }
-                State::Claimed { .. } => Location::Claimed,
-                State::AwaitingCopy => Location::Missing,
-                _ => Location::Queued,
-            };
-        }
-        match services.store().get(&FINISHED, &key) {
-            Some(finished) if finished.expires_at >= header.expires_at => {
-                queue_outcome(services, key, finished);
-                Location::Finished
-            }
-            _ => Location::Missing,
-        }
+        _ => Location::Missing,
     }
 }

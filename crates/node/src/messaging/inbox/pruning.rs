@@ -9,8 +9,7 @@ use zoweave_protocol::send_identity::SendIdentity;
 use zoweave_protocol::{AgentId, Timestamp};
 use zoweave_runtime::Store;
 
-use super::Inbox;
-use super::accounts::build_finished_account;
+use super::backlog::{Backlog, build_finished_account};
 use super::tables::{
     FINISHED, FinishedMessage, InboxKey, PRUNED_UNTIL, PRUNED_UNTIL_BY_BUCKET, PrunedBucket,
     SkippedMessages,
@@ -22,15 +21,25 @@ const EXPIRED_CLAIM_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// Holds all the records that store formats 1 and 2 have pruned.
 pub(super) const MIGRATED_BUCKET: u32 = u32::MAX;
 
-impl Inbox {
-    pub(super) fn prune_expired(&mut self, services: &mut Services) {
-        if self.accounts.total.message_count == 0 {
-            self.expiry.clear_urgency();
-        }
+pub(super) struct Pruner {
+    pruned_until: Timestamp,
+}
+
+impl Pruner {
+    pub fn load(store: &Store) -> Self {
+        Self { pruned_until: store.get(&PRUNED_UNTIL, &()).unwrap_or_default() }
+    }
+
+    /// The latest expiry of any deleted record.
+    pub fn pruned_until(&self) -> Timestamp {
+        self.pruned_until
+    }
+
+    pub fn prune_expired(&mut self, backlog: &mut Backlog, services: &mut Services) {
         let previous = self.pruned_until;
-        for key in self.expiry.pop_due_by_run_time(services.context.io) {
-            if let Some(next_check_at) = self.prune_message(services, key) {
-                self.expiry.insert(services.store_mut(), next_check_at, key);
+        for key in backlog.expiry.pop_due(services, backlog.accounts.is_empty()) {
+            if let Some(next_check_at) = self.prune_message(backlog, services, key) {
+                backlog.expiry.repeat_check(services.store_mut(), next_check_at, key);
             }
         }
         if self.pruned_until > previous {
@@ -39,22 +48,27 @@ impl Inbox {
     }
 
     /// Deletes the rows of an expired message, or returns the run time at which to try again.
-    fn prune_message(&mut self, services: &mut Services, key: InboxKey) -> Option<Timestamp> {
+    fn prune_message(
+        &mut self,
+        backlog: &mut Backlog,
+        services: &mut Services,
+        key: InboxKey,
+    ) -> Option<Timestamp> {
         let clock = services.context.io.clock.clone();
-        let message = self.get_unfinished(services.store(), key);
+        let message = backlog.get_unfinished(services.store(), key);
         if let Some(message) = message.filter(|message| message.dead_letter_reason.is_none()) {
             if message.copy.expires_at > clock.steady_time() {
                 // A missing predecessor may have expired.
                 if message.link.predecessor.is_some() {
-                    self.gaps.add_candidate(key);
+                    backlog.gaps.add_candidate(key);
                 }
                 return Some(clock.convert_to_run_time(message.copy.expires_at));
             }
             if message.is_claimed() {
                 return Some(clock.run_time() + EXPIRED_CLAIM_CHECK_INTERVAL);
             }
-            let reason = self.find_failure_reason(services, key, &message)?;
-            self.fail_message(services, key, message, reason);
+            let reason = backlog.find_failure_reason(services, key, &message)?;
+            backlog.fail_message(services, key, message, reason);
         }
         let finished = services.store().get(&FINISHED, &key)?;
         let expires_at = finished.expires_at.max(finished.send.replaced_until);

@@ -10,7 +10,7 @@ use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::{AgentId, Instant, MessageId};
 use zoweave_runtime::scheduling::{Cost, Job};
 
-use super::build_outcome_receipt;
+use super::receipts::build_outcome_receipt;
 use super::tables::{FINISHED, InboxKey};
 use crate::identity::keys::ResealingState;
 use crate::messaging::services::Services;

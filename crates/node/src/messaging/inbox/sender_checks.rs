@@ -2,21 +2,19 @@
 
 use std::time::Duration;
 
-use zoweave_protocol::collections::{Entry, HashMap};
+use zoweave_protocol::collections::{Entry, HashMap, HashSet};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::{AgentId, Instant, Name, Notice};
 use zoweave_runtime::Timers;
 
-use super::Inbox;
-use super::accounts::QueueKey;
-use super::consumers::Subscription;
+use super::backlog::QueueKey;
 use super::tables::{InboxKey, InboxMessage, UNCHECKED_RETRIES};
-use super::validity::{is_blocked, is_withheld};
+use crate::contacts;
 use crate::messaging::services::Services;
 use crate::pins::{Freshness, SenderRejection};
 
 /// A lookup that has just failed is not repeated, so no event would end the wait for it.
-const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) enum SenderStatus {
     /// `renewed_notice` replaces a stored notice that has expired.
@@ -83,7 +81,8 @@ impl PendingChecks {
         self.message_counts.contains_key(queue)
     }
 
-    pub fn has_message_for(&self, Subscription { agents, queue, .. }: &Subscription) -> bool {
+    /// An absent agent means all agents.
+    pub fn has_message_for(&self, agents: &HashSet<Option<AgentId>>, queue: &Option<Name>) -> bool {
         !self.message_counts.is_empty()
             && agents.iter().any(|agent| match agent {
                 Some(agent) => self.contains_queue(&(*agent, queue.clone())),
@@ -91,46 +90,40 @@ impl PendingChecks {
             })
     }
 
+    /// Makes the checks of the sender's messages due.
+    pub fn resume_sender(&mut self, sender: AgentId) {
+        if self.timers.contains(&sender) {
+            self.timers.set(sender, Instant::default());
+        }
+    }
+
+    /// Removes and returns the messages of one sender whose checks are due.
+    pub fn pop_due(&mut self, now: Instant) -> Option<Vec<InboxKey>> {
+        let messages = self.messages.swap_remove(&self.timers.pop_due(now)?).unwrap_or_default();
+        for (key, queue) in &messages {
+            if let Entry::Occupied(mut count) =
+                self.message_counts.entry((key.agent, queue.clone()))
+            {
+                *count.get_mut() -= 1;
+                if *count.get() == 0 {
+                    count.swap_remove();
+                }
+            }
+        }
+        Some(messages.into_keys().collect())
+    }
+
     pub fn next_timeout(&self) -> Option<Instant> {
         self.timers.next()
     }
 }
 
-impl Inbox {
-    pub fn handle_finished_lookup(&mut self, sender: AgentId) {
-        if self.pending_checks.timers.contains(&sender) {
-            self.pending_checks.timers.set(sender, Instant::default());
-        }
-    }
+fn is_withheld(services: &Services, key: InboxKey) -> bool {
+    (services.identity.get_agent(key.agent))
+        .is_some_and(|agent| services.context.access_rules.is_withheld(agent.name(), key.sender))
+}
 
-    /// Keeps an unclaimed message in its stream until its sender can be checked.
-    pub(super) fn postpone_claim(
-        &mut self,
-        services: &mut Services,
-        key: InboxKey,
-        message: &mut InboxMessage,
-    ) {
-        let now = services.now().monotonic;
-        self.pending_checks.add_message(now, key, message);
-        self.delay_message(services, key, message, now + RECHECK_INTERVAL);
-    }
-
-    pub(super) fn resume_pending_checks(&mut self, now: Instant) {
-        let PendingChecks { messages, message_counts, timers } = &mut self.pending_checks;
-        while let Some(sender) = timers.pop_due(now) {
-            for (key, queue) in messages.swap_remove(&sender).unwrap_or_default() {
-                if let Entry::Occupied(mut count) = message_counts.entry((key.agent, queue)) {
-                    *count.get_mut() -= 1;
-                    if *count.get() == 0 {
-                        count.swap_remove();
-                    }
-                }
-                if self.delays.contains(&key) {
-                    self.delays.set(key, now);
-                }
-                self.gaps.add_candidate(key);
-                self.consumers.schedule_claimants(key.agent);
-            }
-        }
-    }
+pub(super) fn is_blocked(services: &Services, key: InboxKey) -> bool {
+    (services.identity.get_agent(key.agent))
+        .is_some_and(|agent| !contacts::is_allowed(services.context, agent.name(), key.sender))
 }

@@ -12,89 +12,87 @@ use zoweave_client::types::TaskRole;
 use zoweave_protocol::content::TaskPart;
 use zoweave_protocol::{FailureReason, Name, TaskState};
 
-use super::Inbox;
+use super::backlog::Backlog;
+use super::mailbox_barriers::MailboxBarriers;
 use super::send_comparison::RecordedSend;
 use super::tables::{InboxKey, InboxMessage, try_read_body};
 use crate::messaging::services::Services;
 use crate::messaging::tasks::{Task, has_other_request, set_request_send_id};
 
-impl Inbox {
-    /// Returns the `reply_queue` if `message` is a task's request, or `Pending` if its claim must wait.
-    pub(super) fn prepare_request(
-        &mut self,
-        services: &mut Services,
-        key: InboxKey,
-        message: &InboxMessage,
-    ) -> Poll<Option<Name>> {
-        if message.copy.task.is_none_or(|part| part.is_update()) {
-            return Poll::Ready(None);
-        }
-        let (sender_hub, send) = (message.copy.sender_hub, message.send.latest);
-        if !self.mailbox_barriers.try_pass_barrier(services, key, sender_hub, send) {
-            return Poll::Pending;
-        }
-        try_read_body(services.store(), message).map_or(Poll::Pending, |body| {
-            Poll::Ready(body.and_then(|stored| stored.body.reply_queue))
-        })
+/// Returns the `reply_queue` if `message` is a task's request, or `Pending` if its claim must wait.
+pub(super) fn prepare_request(
+    barriers: &mut MailboxBarriers,
+    services: &mut Services,
+    key: InboxKey,
+    message: &InboxMessage,
+) -> Poll<Option<Name>> {
+    if message.copy.task.is_none_or(|part| part.is_update()) {
+        return Poll::Ready(None);
     }
+    let (sender_hub, send) = (message.copy.sender_hub, message.send.latest);
+    if !barriers.try_pass_barrier(services, key, sender_hub, send) {
+        return Poll::Pending;
+    }
+    try_read_body(services.store(), message)
+        .map_or(Poll::Pending, |body| Poll::Ready(body.and_then(|stored| stored.body.reply_queue)))
+}
 
-    /// Applies a message that is being claimed, unless it has had its effect.
-    pub(super) fn apply_claimed_message(
-        &self,
-        services: &mut Services,
-        key: InboxKey,
-        message: &mut InboxMessage,
-        reply_queue: Option<Name>,
-    ) -> Result<(), FailureReason> {
-        let Some(part) = message.copy.task else { return Ok(()) };
-        match part {
-            _ if message.task_context.is_some() => {}
-            TaskPart::Request { deadline, requester_sequence_number, .. } => {
-                // The requester's clock may have been ahead, but its timeout had started by the arrival.
-                let run_time = services.expiry_time().run_time;
-                let run_time_deadline =
-                    self.downtime_expiry.compute_request_deadline(services, message);
-                if run_time_deadline.is_some_and(|deadline| deadline <= run_time) {
-                    return Err(FailureReason::Expired);
-                }
-                let agent_name = services.get_agent_name(key.agent);
-                let task = Task {
-                    agent_name: agent_name.ok_or(FailureReason::UnknownRecipient)?,
-                    role: TaskRole::Worker,
-                    peer: key.sender,
-                    peer_hub: Some(message.copy.sender_hub),
-                    peer_queue: reply_queue,
-                    peer_sequence_number: Some(requester_sequence_number),
-                    state: TaskState::Submitted,
-                    reason: None,
-                    deadline,
-                    queue: message.copy.queue.clone(),
-                    last_message: None,
-                    superseded_questions: Vec::new(),
-                    run_time_deadline,
-                };
-                let stream = key.to_task_stream(part);
-                let requested_at = message.send.latest.map(|send| send.accepted_at);
-                let context = services.tasks.accept_request(
-                    services.context,
-                    stream.key(),
-                    task,
-                    requested_at,
-                )?;
-                message.task_context = Some(context);
-                set_request_send_id(services.store_mut(), stream.key(), message.send.id);
-                let is_canceled = self.task_routes.iter_cancellations(stream).any(|key| {
-                    self.get_unfinished(services.store(), key)
-                        .is_some_and(|update| !belongs_to_other_task(services, key, &update))
-                });
-                if is_canceled {
-                    services.tasks.cancel_task(services.context, stream.key());
-                }
+/// Applies a message that is being claimed, unless it has had its effect.
+pub(super) fn apply_claimed_message(
+    backlog: &Backlog,
+    services: &mut Services,
+    key: InboxKey,
+    message: &mut InboxMessage,
+    reply_queue: Option<Name>,
+) -> Result<(), FailureReason> {
+    let Some(part) = message.copy.task else { return Ok(()) };
+    match part {
+        _ if message.task_context.is_some() => {}
+        TaskPart::Request { deadline, requester_sequence_number, .. } => {
+            // The requester's clock may have been ahead, but its timeout had started by the arrival.
+            let run_time = services.expiry_time().run_time;
+            let run_time_deadline = backlog.expiry.compute_request_deadline(services, message);
+            if run_time_deadline.is_some_and(|deadline| deadline <= run_time) {
+                return Err(FailureReason::Expired);
             }
-            _ => apply_update(services, key, message, part)?,
+            let agent_name = services.get_agent_name(key.agent);
+            let task = Task {
+                agent_name: agent_name.ok_or(FailureReason::UnknownRecipient)?,
+                role: TaskRole::Worker,
+                peer: key.sender,
+                peer_hub: Some(message.copy.sender_hub),
+                peer_queue: reply_queue,
+                peer_sequence_number: Some(requester_sequence_number),
+                state: TaskState::Submitted,
+                reason: None,
+                deadline,
+                queue: message.copy.queue.clone(),
+                last_message: None,
+                superseded_questions: Vec::new(),
+                run_time_deadline,
+            };
+            let stream = key.to_task_stream(part);
+            let requested_at = message.send.latest.map(|send| send.accepted_at);
+            let context = services.tasks.accept_request(
+                services.context,
+                stream.key(),
+                task,
+                requested_at,
+            )?;
+            message.task_context = Some(context);
+            set_request_send_id(services.store_mut(), stream.key(), message.send.id);
+            let is_canceled = backlog.task_routes.iter_cancellations(stream).any(|key| {
+                backlog
+                    .get_unfinished(services.store(), key)
+                    .is_some_and(|update| !belongs_to_other_task(services, key, &update))
+            });
+            if is_canceled {
+                services.tasks.cancel_task(services.context, stream.key());
+            }
         }
-        if is_obsolete(services, key, message) { Err(FailureReason::TaskEnded) } else { Ok(()) }
+        _ => apply_update(services, key, message, part)?,
     }
+    if is_obsolete(services, key, message) { Err(FailureReason::TaskEnded) } else { Ok(()) }
 }
 
 /// A cancellation cannot wait for its claim, since the worker may be too busy to poll.

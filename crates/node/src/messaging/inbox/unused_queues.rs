@@ -14,7 +14,7 @@ use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::store::{Migration, RestoreMark};
 use zoweave_runtime::{Store, Table, Timers};
 
-use super::Inbox;
+use super::backlog::{Accounts, Backlog};
 use super::tables::InboxMessage;
 use crate::messaging::services::Services;
 use crate::table_ids;
@@ -74,37 +74,41 @@ impl UnusedQueues {
         }
     }
 
+    /// Starts the timeout of each candidate that has messages and is unused.
+    fn check_candidates(&mut self, services: &Services, accounts: &Accounts) {
+        for queue in std::mem::take(&mut self.candidates) {
+            if accounts.has_recipient(queue.0) && is_unused(services, queue) {
+                self.deadlines
+                    .set_if_earlier(queue, services.now().monotonic + FIRST_CONSUMER_TIMEOUT);
+            }
+        }
+    }
+
     pub fn next_timeout(&self) -> Option<Instant> {
         if self.candidates.is_empty() { self.deadlines.next() } else { Some(Instant::default()) }
     }
 }
 
-impl Inbox {
-    pub(super) fn fail_requests_of_unused_queues(&mut self, services: &mut Services) {
-        let now = services.now().monotonic;
-        for queue in std::mem::take(&mut self.unused_queues.candidates) {
-            if self.accounts.recipients.has_messages(&queue.0) && is_unused(services, queue) {
-                self.unused_queues.deadlines.set_if_earlier(queue, now + FIRST_CONSUMER_TIMEOUT);
-            }
-        }
-        while self.unused_queues.deadlines.next().is_some_and(|deadline| deadline <= now)
-            && services.context.io.budget.try_charge(Job("unused queues"), Cost::of_rows(2))
-            && let Some(queue @ (agent, is_a2a)) = self.unused_queues.deadlines.pop_due(now)
+pub(super) fn fail_requests_of_unused_queues(backlog: &mut Backlog, services: &mut Services) {
+    let now = services.now().monotonic;
+    backlog.unused_queues.check_candidates(services, &backlog.accounts);
+    while backlog.unused_queues.deadlines.next().is_some_and(|deadline| deadline <= now)
+        && services.context.io.budget.try_charge(Job("unused queues"), Cost::of_rows(2))
+        && let Some(queue @ (agent, is_a2a)) = backlog.unused_queues.deadlines.pop_due(now)
+    {
+        let name = is_a2a.then(|| A2A_QUEUE.parse().expect("the literal is a valid name"));
+        if is_unused(services, queue)
+            && let Some(key) = backlog.streams.get_first_ready(agent, &name)
+            && let Some(message) =
+                backlog.get_unfinished(services.store(), key).filter(is_task_request)
         {
-            let name = is_a2a.then(|| A2A_QUEUE.parse().expect("the literal is a valid name"));
-            if is_unused(services, queue)
-                && let Some(key) = self.get_first_ready(agent, &name)
-                && let Some(message) =
-                    self.get_unfinished(services.store(), key).filter(is_task_request)
-            {
-                // An earlier request may have started the timer.
-                let delay = (message.copy.accepted_at + FIRST_CONSUMER_TIMEOUT)
-                    .duration_since(services.steady_time());
-                if delay.is_zero() {
-                    self.fail_message(services, key, message, FailureReason::NoConsumer);
-                }
-                self.unused_queues.deadlines.set(queue, now + delay.min(FIRST_CONSUMER_TIMEOUT));
+            // An earlier request may have started the timer.
+            let delay = (message.copy.accepted_at + FIRST_CONSUMER_TIMEOUT)
+                .duration_since(services.steady_time());
+            if delay.is_zero() {
+                backlog.fail_message(services, key, message, FailureReason::NoConsumer);
             }
+            backlog.unused_queues.deadlines.set(queue, now + delay.min(FIRST_CONSUMER_TIMEOUT));
         }
     }
 }

@@ -14,14 +14,16 @@ use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::settings::MAX_MESSAGE_TTL;
 use zoweave_protocol::{AgentId, FailureReason, Name, StateVersion, codec};
 
-use super::Inbox;
+use super::Dispatcher;
 use super::claim_ahead::FreeSlots;
+use super::claims::release_stalled_claims;
 use super::consumers::IDLE_TIMEOUT;
-use super::sender_checks::{SenderStatus, check_sender};
-use super::tables::{
+use crate::messaging::inbox::backlog::Backlog;
+use crate::messaging::inbox::sender_checks::{SenderStatus, check_sender};
+use crate::messaging::inbox::tables::{
     InboxKey, InboxMessage, State, StoredBody, TaskStream, UNFINISHED, try_read_body,
 };
-use super::task_effects::{belongs_to_other_task, is_obsolete};
+use crate::messaging::inbox::task_effects::{belongs_to_other_task, is_obsolete};
 use crate::messaging::outbox::is_id_reused_after;
 use crate::messaging::services::Services;
 use crate::messaging::tasks::{has_offered_answer, record_offered_answer};
@@ -46,30 +48,16 @@ impl OmittedOffers {
     }
 }
 
-impl Inbox {
-    pub(super) fn withdraw_response(&mut self, services: &mut Services, name: &Name, cursor: &str) {
-        let consumer = self.consumers.get_mut(name);
-        let Some(consumer) = consumer.filter(|consumer| consumer.cursor.as_deref() == Some(cursor))
-        else {
-            return;
-        };
-        let claims =
-            consumer.first_offers.drain(..).filter_map(|position| consumer.claims.get(&position));
-        for key in Vec::from_iter(claims.map(|claim| claim.key)) {
-            if let Some(mut message) = self.get_unfinished(services.store(), key) {
-                self.return_to_stream(services, key, &mut message, State::Queued);
-            }
-        }
-    }
-
+impl Dispatcher {
     /// Also returns whether the consumer must be served again at once.
     pub(super) fn take_confirmed_offers(
         &mut self,
+        backlog: &mut Backlog,
         services: &mut Services,
         name: &Name,
     ) -> (Vec<ReceivedMessage>, bool) {
         let (mut messages, mut rejected, mut byte_count) = (Vec::new(), Vec::new(), 0);
-        let Some(consumer) = self.consumers.get_mut(name) else { return (messages, false) };
+        let Some(consumer) = backlog.consumers.get_mut(name) else { return (messages, false) };
         let (mut waiting_agents, mut agents_with_revoked_claims) = (HashSet::default(), Vec::new());
         let (now, mut free_slots) = (services.now().monotonic, FreeSlots::new(consumer));
         let max_slot_wait = IDLE_TIMEOUT + 2 * self.confirmation_timer.smoothed();
@@ -110,12 +98,13 @@ impl Inbox {
             // A closing consumer runs no handler, and would exit with the claims that are omitted.
             let may_overtake = consumer.is_closing()
                 || task.filter(|_| message.is_task_update()).is_some_and(|task| {
-                    self.task_routes.is_owned(task)
+                    backlog.task_routes.is_owned(task)
                         && !omitted.tasks.contains(&task)
                         && !consumer.has_demand_in(key.agent, &message.copy.queue)
                 });
             let ordinal = message.ordinal.unwrap_or(u64::MAX);
-            let blocking_key = self.streams.find_blocking_message(services.store(), key, &message);
+            let blocking_key =
+                backlog.streams.find_blocking_message(services.store(), key, &message);
             // A claim that is withheld or released below must not wait: the earlier one may stay
             // withheld, and this one would keep its slot and block the sender's next key.
             if !may_overtake
@@ -146,7 +135,7 @@ impl Inbox {
                         withheld_offers.push((*position, key.agent));
                         pending_pairs.insert((key.agent, key.sender));
                     }
-                    self.pending_checks.add_message(now, key, &message);
+                    backlog.pending_checks.add_message(now, key, &message);
                     has_pending_check = true;
                     omitted.add_offer(key, ordinal, task);
                     return true;
@@ -181,7 +170,7 @@ impl Inbox {
             let body =
                 if has_task_ended { Ok(None) } else { try_read_body(services.store(), &message) };
             let Ok(body) = body else {
-                self.pending_checks.add_message(now, key, &message);
+                backlog.pending_checks.add_message(now, key, &message);
                 has_pending_check = true;
                 omitted.add_offer(key, ordinal, task);
                 return true;
@@ -203,7 +192,7 @@ impl Inbox {
                 byte_count += received.payload.bytes.len() + received.headers.size_bytes();
                 free_slots.take_slot(key.agent);
                 consumer.claims.entry(*position).and_modify(|claim| claim.since = Some(now));
-                self.streams.remove_unseen_claim(key, &message);
+                backlog.streams.remove_unseen_claim(key, &message);
                 served_agents.push(key.agent);
                 if messages.is_empty() {
                     consumer.first_offers.clear();
@@ -235,38 +224,63 @@ impl Inbox {
             || !(waiting_agents.is_empty() && blocking_keys.is_empty())
             || (consumer.subscription.as_ref())
                 .filter(|_| consumer.compute_demand(Duration::ZERO) > 0)
-                .is_some_and(|subscription| self.pending_checks.has_message_for(subscription));
+                .is_some_and(|subscription| {
+                    backlog
+                        .pending_checks
+                        .has_message_for(&subscription.agents, &subscription.queue)
+                });
         let is_stalled = consumer.release_at.is_some_and(|time| time <= now);
         if is_stalled {
-            self.release_stalled_claims(services, name);
+            release_stalled_claims(backlog, services, name);
         }
         let mut has_changed_claims = is_stalled
             || has_freed_slot
             || !rejected.is_empty()
             || !agents_with_revoked_claims.is_empty();
         for agent in agents_with_revoked_claims {
-            self.release_unseen_claims(services, name, Some(agent));
+            backlog.release_unseen_claims(services, name, Some(agent));
         }
         for (offer, reason) in rejected {
-            if let Some(mut message) = self.get_unfinished(services.store(), offer.key) {
+            if let Some(mut message) = backlog.get_unfinished(services.store(), offer.key) {
                 message.failed_attempt_count += u32::from(offer.unseen_version.is_none());
                 // A crash can undo the failure, so later offers must wait for a confirmation that follows it.
-                self.return_to_stream(services, offer.key, &mut message, State::Queued);
-                self.fail_message(services, offer.key, message, reason);
+                backlog.return_to_stream(services, offer.key, &mut message, State::Queued);
+                backlog.fail_message(services, offer.key, message, reason);
             }
         }
         for key in failed_claims {
-            if let Some(message) = self.get_unfinished(services.store(), key) {
+            if let Some(message) = backlog.get_unfinished(services.store(), key) {
                 let reason = message.dead_letter_reason.unwrap_or(FailureReason::OutcomeUnknown);
-                self.move_to_dead_letters(services, key, message, reason);
+                backlog.move_to_dead_letters(services, key, message, reason);
             }
         }
         for key in blocking_keys {
-            has_changed_claims |= self.claim_blocking_message(services, key, name).is_some();
+            has_changed_claims |=
+                self.claim_blocking_message(backlog, services, key, name).is_some();
         }
         served_agents.dedup();
-        served_agents.into_iter().for_each(|agent| self.consumers.schedule_claimants(agent));
+        served_agents.into_iter().for_each(|agent| backlog.consumers.schedule_claimants(agent));
         (messages, has_changed_claims || omits_large_offer)
+    }
+}
+
+pub fn withdraw_response(
+    backlog: &mut Backlog,
+    services: &mut Services,
+    name: &Name,
+    cursor: &str,
+) {
+    let consumer = backlog.consumers.get_mut(name);
+    let Some(consumer) = consumer.filter(|consumer| consumer.cursor.as_deref() == Some(cursor))
+    else {
+        return;
+    };
+    let claims =
+        consumer.first_offers.drain(..).filter_map(|position| consumer.claims.get(&position));
+    for key in Vec::from_iter(claims.map(|claim| claim.key)) {
+        if let Some(mut message) = backlog.get_unfinished(services.store(), key) {
+            backlog.return_to_stream(services, key, &mut message, State::Queued);
+        }
     }
 }
 
@@ -290,7 +304,7 @@ fn is_confirmed(services: &Services, agent: AgentId, version: Option<StateVersio
     })
 }
 
-pub(super) fn build_received_message(
+pub fn build_received_message(
     services: &Services,
     key: InboxKey,
     message: &InboxMessage,

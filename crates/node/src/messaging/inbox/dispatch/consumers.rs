@@ -13,7 +13,7 @@ use zoweave_runtime::{RequestId, Timers};
 use super::claim_ahead::extend_limit;
 use super::lease_clock::LeaseClock;
 use super::settle::CONFIRMATION_TIMEOUT;
-use super::tables::{InboxKey, Lease, TaskStream};
+use crate::messaging::inbox::tables::{InboxKey, InboxMessage, Lease, TaskStream};
 
 /// One for each agent of a very large node.
 const MAX_CONSUMER_COUNT: usize = 131_072;
@@ -27,7 +27,7 @@ const LEASE_GRACE_PERIOD: Duration = Duration::from_millis(500);
 const MIN_LEASE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
-pub(super) struct Consumers {
+pub struct Consumers {
     consumers: HashMap<Name, Consumer>,
     /// Each subscribed consumer and its queue, by agent. `None` stands for all agents.
     subscribers: HashMap<Option<AgentId>, VecDeque<(Name, Option<Name>)>>,
@@ -38,58 +38,58 @@ pub(super) struct Consumers {
     /// The consumers that the next flush serves.
     scheduled: HashSet<Name>,
     timers: Timers<Name>,
-    pub lease_clock: LeaseClock,
+    pub(super) lease_clock: LeaseClock,
     /// The consumers that have claims or tasks, and no open call.
     running_leases: HashSet<Name>,
 }
 
 #[derive(Default)]
 pub(super) struct Consumer {
-    pub lease: Lease,
+    pub(super) lease: Lease,
     /// Absent until the consumer's first poll to this process.
-    pub subscription: Option<Subscription>,
-    pub poll: Option<OpenPoll>,
-    pub last_settlement: Option<RequestId>,
-    pub open_settlement_count: usize,
+    pub(super) subscription: Option<Subscription>,
+    pub(super) poll: Option<OpenPoll>,
+    pub(super) last_settlement: Option<RequestId>,
+    pub(super) open_settlement_count: usize,
     /// The commit of the lease's latest change, for which a poll's response waits.
-    pub lease_commit: CommitNumber,
+    pub(super) lease_commit: CommitNumber,
     /// Whether its latest poll overlapped a settlement call. It then gets its next messages without
     /// the answer to such a call.
-    pub is_pipelined: bool,
+    pub(super) is_pipelined: bool,
     /// The cursor of the latest poll response.
-    pub cursor: Option<String>,
+    pub(super) cursor: Option<String>,
     /// The positions of the claims that the latest response with messages offered for the first time.
-    pub first_offers: Vec<u64>,
+    pub(super) first_offers: Vec<u64>,
     /// By the message's position.
-    pub claims: BTreeMap<u64, Claim>,
+    pub(super) claims: BTreeMap<u64, Claim>,
     /// The claims that later responses will hold, by position.
-    pub offers: BTreeMap<u64, Offer>,
+    pub(super) offers: BTreeMap<u64, Offer>,
     /// The offers whose agent is outside the present subscription, by position.
     unsubscribed_offers: HashMap<u64, Offer>,
     /// The agent of each offer that is withheld because of its sender, by position. The consumer may
     /// have seen the message, so the claim remains, or may not, so it occupies no slot.
-    pub withheld_offers: HashMap<u64, AgentId>,
+    pub(super) withheld_offers: HashMap<u64, AgentId>,
     /// The positions of the claims that are input for a running task. They share its request's slot.
-    pub input_claims: HashSet<u64>,
+    pub(super) input_claims: HashSet<u64>,
     claim_counts: HashMap<AgentId, usize>,
     /// The position of a claim that is a redelivered message's last attempt. The consumer gets no
     /// further message meanwhile, so that no other message's failure can use up that attempt.
     exclusive_claim: Option<u64>,
     /// From an offer to its settlement.
-    pub handler_time: Option<RoundTripEstimator>,
+    pub(super) handler_time: Option<RoundTripEstimator>,
     /// An offer that has a free slot waits for its confirmation, or for an earlier message.
-    pub has_pending_offer: bool,
+    pub(super) has_pending_offer: bool,
     /// Large payloads have let the smaller ones pass, so the next one is not omitted again.
-    pub is_large_offer_due: bool,
+    pub(super) is_large_offer_due: bool,
     /// When the oldest claim that was made ahead returns to its queue, unless a slot is free by then.
-    pub release_at: Option<Instant>,
-    pub tasks: HashSet<TaskStream>,
+    pub(super) release_at: Option<Instant>,
+    pub(super) tasks: HashSet<TaskStream>,
     /// The owned tasks that may have unclaimed updates.
-    pub notified_tasks: HashSet<TaskStream>,
+    pub(super) notified_tasks: HashSet<TaskStream>,
     /// The agents that may have a message for this consumer, in the order of their turns.
     candidates: VecDeque<AgentId>,
     candidate_set: HashSet<AgentId>,
-    pub last_call_at: Instant,
+    pub(super) last_call_at: Instant,
     /// On the [`LeaseClock`]. Absent until the flush after the consumer's last call.
     lease_started_at: Option<Duration>,
     next_lease_check_at: Instant,
@@ -97,35 +97,35 @@ pub(super) struct Consumer {
 
 pub(super) struct Subscription {
     /// As in the request, which lets an unchanged subscription be recognized cheaply.
-    pub agent_names: Option<Vec<Name>>,
+    pub(super) agent_names: Option<Vec<Name>>,
     /// `None` stands for all agents.
-    pub agents: HashSet<Option<AgentId>>,
-    pub queue: Option<Name>,
-    pub max_in_flight_per_agent: Option<usize>,
+    pub(super) agents: HashSet<Option<AgentId>>,
+    pub(super) queue: Option<Name>,
+    pub(super) max_in_flight_per_agent: Option<usize>,
 }
 
 #[derive(Debug, Clone, Copy)]
 pub(super) struct OpenPoll {
-    pub request: RequestId,
-    pub max_in_flight: usize,
-    pub deadline: Instant,
+    pub(super) request: RequestId,
+    pub(super) max_in_flight: usize,
+    pub(super) deadline: Instant,
 }
 
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Claim {
-    pub key: InboxKey,
-    /// See [`super::tables::InboxMessage::may_be_claimed_ahead`].
-    pub may_be_ahead: bool,
+    pub(super) key: InboxKey,
+    /// See [`InboxMessage::may_be_claimed_ahead`].
+    pub(super) may_be_ahead: bool,
     /// When this process made the claim, and later when it offered it.
-    pub since: Option<Instant>,
+    pub(super) since: Option<Instant>,
 }
 
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Offer {
-    pub key: InboxKey,
+    pub(super) key: InboxKey,
     /// The version of a claim that this process made and has put in no response. `None` if the
     /// consumer may have seen the message.
-    pub unseen_version: Option<StateVersion>,
+    pub(super) unseen_version: Option<StateVersion>,
 }
 
 impl Consumers {
@@ -142,11 +142,11 @@ impl Consumers {
         Ok(consumer.lease)
     }
 
-    pub fn get(&self, name: &Name) -> Option<&Consumer> {
+    pub(super) fn get(&self, name: &Name) -> Option<&Consumer> {
         self.consumers.get(name)
     }
 
-    pub fn get_mut(&mut self, name: &Name) -> Option<&mut Consumer> {
+    pub(super) fn get_mut(&mut self, name: &Name) -> Option<&mut Consumer> {
         self.consumers.get_mut(name)
     }
 
@@ -157,7 +157,7 @@ impl Consumers {
     }
 
     /// Renews the lease of an existing consumer, and returns that consumer.
-    pub fn renew_lease(&mut self, name: &Name, now: Instant) -> Option<&mut Consumer> {
+    pub(super) fn renew_lease(&mut self, name: &Name, now: Instant) -> Option<&mut Consumer> {
         let consumer = self.consumers.get_mut(name)?;
         consumer.renew_lease(now);
         self.scheduled.insert(name.clone());
@@ -165,7 +165,7 @@ impl Consumers {
     }
 
     /// The lease starts at the next flush, unless another call is open.
-    pub fn close_settlement(&mut self, name: &Name) {
+    pub(super) fn close_settlement(&mut self, name: &Name) {
         if let Some(consumer) = self.consumers.get_mut(name) {
             consumer.open_settlement_count = consumer.open_settlement_count.saturating_sub(1);
             self.scheduled.insert(name.clone());
@@ -173,7 +173,7 @@ impl Consumers {
     }
 
     /// Starts or stops the consumer's lease, and returns whether it has expired.
-    pub fn update_lease(&mut self, name: &Name, now: Instant) -> bool {
+    pub(super) fn update_lease(&mut self, name: &Name, now: Instant) -> bool {
         let Some(consumer) = self.consumers.get_mut(name) else { return false };
         if consumer.poll.is_some() || consumer.open_settlement_count > 0 || !consumer.needs_lease()
         {
@@ -190,7 +190,7 @@ impl Consumers {
         remaining.is_zero()
     }
 
-    pub fn remove(&mut self, name: &Name) {
+    pub(super) fn remove(&mut self, name: &Name) {
         self.unsubscribe(name);
         self.consumers.swap_remove(name);
         self.scheduled.swap_remove(name);
@@ -199,7 +199,12 @@ impl Consumers {
     }
 
     /// Creates the consumer if needed. `candidates` must include each agent with a ready message.
-    pub fn subscribe(&mut self, name: &Name, subscription: Subscription, candidates: Vec<AgentId>) {
+    pub(super) fn subscribe(
+        &mut self,
+        name: &Name,
+        subscription: Subscription,
+        candidates: Vec<AgentId>,
+    ) {
         self.unsubscribe(name);
         for agent in &subscription.agents {
             let subscriber = (name.clone(), subscription.queue.clone());
@@ -228,7 +233,7 @@ impl Consumers {
         }
     }
 
-    pub fn open_poll(&mut self, name: &Name, poll: OpenPoll) -> &mut Consumer {
+    pub(super) fn open_poll(&mut self, name: &Name, poll: OpenPoll) -> &mut Consumer {
         self.polls.insert(poll.request, name.clone());
         self.scheduled.insert(name.clone());
         let consumer = self.consumers.entry(name.clone()).or_default();
@@ -236,7 +241,7 @@ impl Consumers {
         consumer
     }
 
-    pub fn close_poll(&mut self, name: &Name, now: Instant) -> Option<RequestId> {
+    pub(super) fn close_poll(&mut self, name: &Name, now: Instant) -> Option<RequestId> {
         let consumer = self.consumers.get_mut(name)?;
         let request = consumer.poll.take()?.request;
         consumer.renew_lease(now);
@@ -245,18 +250,15 @@ impl Consumers {
         Some(request)
     }
 
-    pub fn find_poll_consumer(&self, request: RequestId) -> Option<Name> {
+    pub(super) fn find_poll_consumer(&self, request: RequestId) -> Option<Name> {
         self.polls.get(&request).cloned()
     }
 
-    pub fn add_claim(
-        &mut self,
-        name: &Name,
-        lease: Lease,
-        claim: Claim,
-        position: u64,
-        is_exclusive: bool,
-    ) {
+    pub fn add_claim(&mut self, name: &Name, lease: Lease, key: InboxKey, message: &InboxMessage) {
+        let claim = Claim { key, may_be_ahead: message.may_be_claimed_ahead(), since: None };
+        let position = message.position.unwrap_or_default();
+        let is_exclusive =
+            lease.redeliver && message.failed_attempt_count > 0 && message.is_last_attempt(lease);
         let consumer = self.consumers.entry(name.clone()).or_default();
         consumer.lease = lease;
         consumer.claims.insert(position, claim);
@@ -299,6 +301,20 @@ impl Consumers {
         let claimants = self.claimants.get(&agent).into_iter().flatten();
         let claims = claimants.flat_map(|name| self.consumers[name].claims.values());
         claims.map(|claim| claim.key).filter(|key| key.agent == agent).collect()
+    }
+
+    /// Returns the consumer's claims that no response has held, for `agent` or for all.
+    pub fn list_unseen_claims(&self, name: &Name, agent: Option<AgentId>) -> Vec<InboxKey> {
+        let offers = self.get(name).into_iter().flat_map(|consumer| consumer.offers.values());
+        let keys = offers.filter(|offer| offer.unseen_version.is_some()).map(|offer| offer.key);
+        keys.filter(|key| agent.is_none_or(|agent| agent == key.agent)).collect()
+    }
+
+    /// Lets the claim at `position` share the slot of its task's request.
+    pub fn add_input_claim(&mut self, name: &Name, position: u64) {
+        if let Some(consumer) = self.consumers.get_mut(name) {
+            consumer.input_claims.insert(position);
+        }
     }
 
     pub fn list_names(&self) -> Vec<Name> {
@@ -380,18 +396,18 @@ impl Consumers {
     }
 
     /// Returns the consumers whose state changed or whose timer is due.
-    pub fn take_scheduled(&mut self, now: Instant) -> Vec<Name> {
+    pub(super) fn take_scheduled(&mut self, now: Instant) -> Vec<Name> {
         self.scheduled.extend(std::iter::from_fn(|| self.timers.pop_due(now)));
         self.scheduled.drain(..).collect()
     }
 
     /// Records that the consumer has claimed all that it can.
-    pub fn unschedule(&mut self, name: &Name) {
+    pub(super) fn unschedule(&mut self, name: &Name) {
         self.scheduled.swap_remove(name);
     }
 
     /// Sets when a consumer that was just served is served again if nothing else happens.
-    pub fn set_timer(&mut self, name: &Name, deadline: Instant) {
+    pub(super) fn set_timer(&mut self, name: &Name, deadline: Instant) {
         self.timers.set(name.clone(), deadline);
     }
 

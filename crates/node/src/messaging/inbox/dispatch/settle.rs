@@ -10,14 +10,15 @@ use zoweave_client::types::limits::MAX_REDELIVER_DELAY_MS;
 use zoweave_client::types::{SettleRequest, SettleStatus, Settlement, TaskRole};
 use zoweave_protocol::collections::{Cache, HashMap};
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::{AgentId, FailureReason, Name, SendId, StateVersion};
+use zoweave_protocol::{AgentId, FailureReason, Instant, Name, SendId, StateVersion};
 use zoweave_runtime::RequestId;
 use zoweave_runtime::scheduling::{Backoff, Waiters};
 
-use super::tables::{FINISHED, InboxKey, InboxMessage, State};
-use super::task_results::record_lost_update;
-use super::{Inbox, queue_outcome};
 use crate::identity::Agent;
+use crate::messaging::inbox::backlog::Backlog;
+use crate::messaging::inbox::receipts::queue_outcome;
+use crate::messaging::inbox::tables::{FINISHED, InboxKey, InboxMessage, State};
+use crate::messaging::inbox::task_results::record_lost_update;
 use crate::messaging::services::Services;
 use crate::messaging::tasks::{get_lost_updates, has_refused_failure, record_attempt};
 
@@ -26,12 +27,13 @@ pub(super) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// The items of several of the largest calls, at about 200 bytes each.
 const OVERDUE_SETTLEMENT_CAPACITY: usize = 65_536;
 
-/// The open calls, by the agents of their messages.
-pub(super) type Settlements = Waiters<AgentId, SettlementCall>;
-
-/// The applied items of the calls that timed out, until their messages are claimed again. A repetition
-/// waits for the same version, so it succeeds however long a confirmation takes.
-pub(super) struct OverdueSettlements(Cache<InboxKey, OverdueSettlement>);
+pub struct Settlements {
+    /// The open calls, by the agents of their messages.
+    calls: Waiters<AgentId, SettlementCall>,
+    /// The applied items of the calls that timed out, until their messages are claimed again. A repetition
+    /// waits for the same version, so it succeeds however long a confirmation takes.
+    overdue: Cache<InboxKey, OverdueSettlement>,
+}
 
 struct OverdueSettlement {
     call: (Name, Settlement, Option<SendId>),
@@ -39,19 +41,7 @@ struct OverdueSettlement {
     version: StateVersion,
 }
 
-impl Default for OverdueSettlements {
-    fn default() -> Self {
-        Self(Cache::new(OVERDUE_SETTLEMENT_CAPACITY))
-    }
-}
-
-impl OverdueSettlements {
-    pub fn remove_message(&mut self, key: InboxKey) {
-        self.0.remove(&key);
-    }
-}
-
-pub(super) struct SettlementCall {
+struct SettlementCall {
     consumer: Name,
     settlement: Settlement,
     statuses: Vec<SettleStatus>,
@@ -76,9 +66,27 @@ struct CallItem {
     version: Option<StateVersion>,
 }
 
-impl Inbox {
-    pub(super) fn answer_timed_out_settlements(&mut self, services: &mut Services) {
-        while let Some((request, mut call)) = self.settlements.pop_due(services.now().monotonic) {
+impl Default for Settlements {
+    fn default() -> Self {
+        Self { calls: Waiters::default(), overdue: Cache::new(OVERDUE_SETTLEMENT_CAPACITY) }
+    }
+}
+
+impl Settlements {
+    pub(super) fn is_open(&self, request: RequestId) -> bool {
+        self.calls.get(request).is_some()
+    }
+
+    pub(super) fn discard_overdue(&mut self, key: InboxKey) {
+        self.overdue.remove(&key);
+    }
+
+    pub fn next_timeout(&self) -> Option<Instant> {
+        self.calls.next_deadline()
+    }
+
+    pub fn answer_timed_out_calls(&mut self, backlog: &mut Backlog, services: &mut Services) {
+        while let Some((request, mut call)) = self.calls.pop_due(services.now().monotonic) {
             for (agent, part) in call.unconfirmed_parts {
                 let confirmed_version =
                     services.identity.get_agent(agent).map(Agent::confirmed_version);
@@ -87,31 +95,30 @@ impl Inbox {
                     let is_claimed_again = |message: InboxMessage| matches!(message.state, State::Claimed { consumer, .. } if consumer == call.consumer);
                     if Some(version) <= confirmed_version {
                         call.statuses[index] = status;
-                    } else if !self
+                    } else if !backlog
                         .get_unfinished(services.store(), key)
                         .is_some_and(is_claimed_again)
                     {
                         let call = (call.consumer.clone(), call.settlement, send_id);
-                        self.overdue_settlements
-                            .0
-                            .insert(key, OverdueSettlement { call, status, version });
+                        self.overdue.insert(key, OverdueSettlement { call, status, version });
                     }
                 }
             }
-            self.consumers.close_settlement(&call.consumer);
+            backlog.consumers.close_settlement(&call.consumer);
             services.context.io.reply(request, call.statuses.into());
         }
     }
 
-    pub(super) fn start_settlement(
+    pub fn start_settlement(
         &mut self,
+        backlog: &mut Backlog,
         services: &mut Services,
         request: RequestId,
         settlement: Settlement,
         SettleRequest { consumer, messages }: SettleRequest,
     ) {
         let now = services.now().monotonic;
-        if let Some(consumer) = self.consumers.renew_lease(&consumer, now) {
+        if let Some(consumer) = backlog.consumers.renew_lease(&consumer, now) {
             consumer.last_settlement = Some(request);
             consumer.is_pipelined |=
                 consumer.poll.as_ref().is_some_and(|poll| poll.max_in_flight > 0);
@@ -144,43 +151,49 @@ impl Inbox {
             return services.context.io.reply(request, statuses.into());
         }
         let agents: Vec<_> = unconfirmed_parts.keys().copied().collect();
-        if let Some(consumer) = self.consumers.get_mut(&consumer) {
+        if let Some(consumer) = backlog.consumers.get_mut(&consumer) {
             consumer.open_settlement_count += 1;
         }
         let call = SettlementCall { consumer, settlement, statuses, unconfirmed_parts };
-        self.settlements.insert(request, agents.clone(), now + CONFIRMATION_TIMEOUT, call);
-        agents.into_iter().for_each(|agent| self.advance_settlements(services, agent));
+        self.calls.insert(request, agents.clone(), now + CONFIRMATION_TIMEOUT, call);
+        agents.into_iter().for_each(|agent| self.advance_settlements(backlog, services, agent));
     }
 
     /// Applies the agent's waiting settlements if it is attached, and answers the confirmed ones.
-    pub(super) fn advance_settlements(&mut self, services: &mut Services, agent: AgentId) {
+    pub fn advance_settlements(
+        &mut self,
+        backlog: &mut Backlog,
+        services: &mut Services,
+        agent: AgentId,
+    ) {
         if !services.is_attached(agent) {
             return services.identity.prioritize_attach(agent);
         }
-        for request in self.settlements.list_requests(&agent) {
-            self.advance_part(services, request, agent);
+        for request in self.calls.list_requests(&agent) {
+            self.advance_part(backlog, services, request, agent);
         }
     }
 
     fn advance_part(
         &mut self,
+        backlog: &mut Backlog,
         services: &mut Services,
         request: RequestId,
         agent: AgentId,
     ) -> Option<()> {
-        let call = self.settlements.get_mut(request)?;
+        let call = self.calls.get_mut(request)?;
         let mut part = call.unconfirmed_parts.swap_remove(&agent)?;
         if part.version.is_none() {
             let (consumer, settlement) = (call.consumer.clone(), call.settlement);
             for item in &mut part.items {
-                item.status = self.settle_message(services, item, &consumer, settlement);
-                if let Some(earlier) = self.overdue_settlements.0.get(&item.key.0)
+                item.status = self.settle_message(backlog, services, item, &consumer, settlement);
+                if let Some(earlier) = self.overdue.get(&item.key.0)
                     && earlier.call == (consumer.clone(), settlement, item.key.1)
                 {
                     (item.status, item.version) = (earlier.status, Some(earlier.version));
                 }
             }
-            let consumer = self.consumers.get(&consumer);
+            let consumer = backlog.consumers.get(&consumer);
             part.version = if part.items.iter().all(|item| item.version.is_some()) {
                 part.items.iter().filter_map(|item| item.version).max()
             } else if consumer.is_some_and(|consumer| consumer.is_pipelined) {
@@ -189,7 +202,7 @@ impl Inbox {
                 Some(services.identity.request_confirmation(services.context, agent))
             };
         }
-        let call = self.settlements.get_mut(request)?;
+        let call = self.calls.get_mut(request)?;
         let skips_confirmation = mutation::is_removed(Rule::ConsumerKeepsIdUntilConfirmed);
         if part.version > Some(services.identity.get_agent(agent)?.confirmed_version())
             && !skips_confirmation
@@ -199,8 +212,8 @@ impl Inbox {
         }
         part.items.into_iter().for_each(|item| call.statuses[item.index] = item.status);
         if call.unconfirmed_parts.is_empty() {
-            let call = self.settlements.remove(request)?;
-            self.consumers.close_settlement(&call.consumer);
+            let call = self.calls.remove(request)?;
+            backlog.consumers.close_settlement(&call.consumer);
             let reply = call.statuses.into();
             match skips_confirmation {
                 true => services.context.io.reply(request, reply),
@@ -210,89 +223,15 @@ impl Inbox {
         Some(())
     }
 
-    /// Removes an idle consumer that has neither claims nor tasks, or whose lease has expired.
-    pub(super) fn remove_if_dead(&mut self, services: &mut Services, name: &Name) {
-        let is_expired = self.consumers.update_lease(name, services.now().monotonic);
-        let Some(consumer) = self.consumers.get(name) else { return };
-        if consumer.needs_lease() && !is_expired {
-            return;
-        }
-        for key in consumer.claims.values().map(|claim| claim.key).collect::<Vec<_>>() {
-            self.end_expired_claim(services, key);
-        }
-        for stream in
-            self.consumers.get(name).map(|consumer| consumer.tasks.clone()).unwrap_or_default()
-        {
-            self.release_task(services, stream);
-        }
-        self.consumers.remove(name);
-    }
-
-    fn end_expired_claim(&mut self, services: &mut Services, key: InboxKey) {
-        let Some(mut message) = self.get_unfinished(services.store(), key) else { return };
-        let State::Claimed { lease, consumer } = message.state.clone() else { return };
-        // The next attempt would run without that input.
-        let has_evicted_input = message.task_context.is_some_and(|task| {
-            !message.is_task_update()
-                && get_lost_updates(services.store(), (key.agent, task.id)).evicted_count > 0
-        });
-        if !lease.redeliver || has_evicted_input {
-            return self.move_to_dead_letters(
-                services,
-                key,
-                message,
-                FailureReason::OutcomeUnknown,
-            );
-        }
-        if message.is_last_attempt(lease) {
-            return self.move_to_dead_letters(
-                services,
-                key,
-                message,
-                FailureReason::TooManyAttempts,
-            );
-        }
-        // Most consumers die for other reasons than the message, so the first redelivery is immediate.
-        let [min_delay, max_delay] =
-            [lease.redeliver_delay_ms, MAX_REDELIVER_DELAY_MS].map(Duration::from_millis);
-        let backoff = message.failed_attempt_count.checked_sub(1).map(Backoff::from_failure_count);
-        let delay = backoff.map(|backoff| backoff.compute_delay(min_delay..=max_delay));
-        message.failed_attempt_count += 1;
-        if let Some(task) = message.task_context.filter(|_| !message.is_task_update()) {
-            record_attempt(
-                services.store_mut(),
-                (key.agent, task.id),
-                message.failed_attempt_count,
-                &consumer,
-            );
-        }
-        let deadline = services.now().monotonic + delay.unwrap_or_default();
-        self.delay_message(services, key, &mut message, deadline);
-    }
-
-    pub(super) fn acknowledge_message(
-        &mut self,
-        services: &mut Services,
-        key: InboxKey,
-        message: InboxMessage,
-    ) {
-        // The sender's outcome for a dead letter is final.
-        if message.dead_letter_reason.is_none() {
-            let claim =
-                services.build_claim(key.agent, key.sender, key.id, message.copy.expires_at);
-            services.identity.report_delivery(services.context, key.agent, claim);
-        }
-        self.finish_message(services, key, message, Ok(()))
-    }
-
     fn settle_message(
         &mut self,
+        backlog: &mut Backlog,
         services: &mut Services,
         &CallItem { key: (key, send_id), restart_count, .. }: &CallItem,
         name: &Name,
         settlement: Settlement,
     ) -> SettleStatus {
-        let message = self.get_unfinished(services.store(), key);
+        let message = backlog.get_unfinished(services.store(), key);
         let Some(mut message) = message.filter(|message| message.send.matches_id(send_id)) else {
             return repeat_settlement(services, key, send_id, settlement);
         };
@@ -302,10 +241,10 @@ impl Inbox {
         {
             return SettleStatus::NotClaimed;
         }
-        if let Some((consumer, position)) = self.consumers.get_mut(name).zip(message.position) {
+        if let Some((consumer, position)) = backlog.consumers.get_mut(name).zip(message.position) {
             consumer.record_settlement(position, services.now().monotonic);
         }
-        self.overdue_settlements.remove_message(key);
+        self.discard_overdue(key);
         let has_failed = message.task_context.is_some_and(|task| {
             !message.is_task_update()
                 && services.tasks.get_open_role((key.agent, task.id)).is_some()
@@ -315,25 +254,80 @@ impl Inbox {
             .is_some_and(|task| task.role == TaskRole::Worker && task.state.is_none());
         match settlement {
             Settlement::Acknowledge | Settlement::Evict if has_failed => {
-                self.move_to_dead_letters(services, key, message, FailureReason::Rejected)
+                backlog.move_to_dead_letters(services, key, message, FailureReason::Rejected)
             }
-            Settlement::Acknowledge => self.acknowledge_message(services, key, message),
+            Settlement::Acknowledge => backlog.acknowledge_message(services, key, message),
             Settlement::Evict => {
                 record_lost_update(services, key, &message, |counts| counts.evicted_count += 1);
-                self.acknowledge_message(services, key, message)
+                backlog.acknowledge_message(services, key, message)
             }
             Settlement::Release => {
-                self.return_to_stream(services, key, &mut message, State::Queued)
+                backlog.return_to_stream(services, key, &mut message, State::Queued)
             }
             Settlement::Skip if is_input => {
-                self.fail_message(services, key, message, FailureReason::Skipped)
+                backlog.fail_message(services, key, message, FailureReason::Skipped)
             }
             Settlement::Reject | Settlement::Skip => {
-                self.move_to_dead_letters(services, key, message, FailureReason::Rejected)
+                backlog.move_to_dead_letters(services, key, message, FailureReason::Rejected)
             }
         }
         SettleStatus::Confirmed
     }
+}
+
+/// Removes an idle consumer that has neither claims nor tasks, or whose lease has expired.
+pub(super) fn remove_if_dead(backlog: &mut Backlog, services: &mut Services, name: &Name) {
+    let is_expired = backlog.consumers.update_lease(name, services.now().monotonic);
+    let Some(consumer) = backlog.consumers.get(name) else { return };
+    if consumer.needs_lease() && !is_expired {
+        return;
+    }
+    for key in consumer.claims.values().map(|claim| claim.key).collect::<Vec<_>>() {
+        end_expired_claim(backlog, services, key);
+    }
+    for stream in
+        backlog.consumers.get(name).map(|consumer| consumer.tasks.clone()).unwrap_or_default()
+    {
+        backlog.release_task(services, stream);
+    }
+    backlog.consumers.remove(name);
+}
+
+fn end_expired_claim(backlog: &mut Backlog, services: &mut Services, key: InboxKey) {
+    let Some(mut message) = backlog.get_unfinished(services.store(), key) else { return };
+    let State::Claimed { lease, consumer } = message.state.clone() else { return };
+    // The next attempt would run without that input.
+    let has_evicted_input = message.task_context.is_some_and(|task| {
+        !message.is_task_update()
+            && get_lost_updates(services.store(), (key.agent, task.id)).evicted_count > 0
+    });
+    if !lease.redeliver || has_evicted_input {
+        return backlog.move_to_dead_letters(services, key, message, FailureReason::OutcomeUnknown);
+    }
+    if message.is_last_attempt(lease) {
+        return backlog.move_to_dead_letters(
+            services,
+            key,
+            message,
+            FailureReason::TooManyAttempts,
+        );
+    }
+    // Most consumers die for other reasons than the message, so the first redelivery is immediate.
+    let [min_delay, max_delay] =
+        [lease.redeliver_delay_ms, MAX_REDELIVER_DELAY_MS].map(Duration::from_millis);
+    let backoff = message.failed_attempt_count.checked_sub(1).map(Backoff::from_failure_count);
+    let delay = backoff.map(|backoff| backoff.compute_delay(min_delay..=max_delay));
+    message.failed_attempt_count += 1;
+    if let Some(task) = message.task_context.filter(|_| !message.is_task_update()) {
+        record_attempt(
+            services.store_mut(),
+            (key.agent, task.id),
+            message.failed_attempt_count,
+            &consumer,
+        );
+    }
+    let deadline = services.now().monotonic + delay.unwrap_or_default();
+    backlog.delay_message(services, key, &mut message, deadline);
 }
 
 /// A call is repeated after a crash of the node, which may have lost the receipt too.

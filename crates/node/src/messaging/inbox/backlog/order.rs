@@ -8,21 +8,18 @@
 //! predecessor only if it has not expired, and has had a copy under the sender's current key.
 //! A missing predecessor is skipped once it has expired, or if a restore has erased its claim.
 
-use std::collections::BTreeSet;
-
-use zoweave_protocol::collections::{Entry, HashMap};
 use zoweave_protocol::content::Disposition;
 use zoweave_protocol::expiry_chain::ExpiryChain;
-use zoweave_protocol::{AgentId, MessageId, Timestamp};
-use zoweave_runtime::Store;
+use zoweave_protocol::{MessageId, Timestamp};
 use zoweave_runtime::scheduling::{Cost, Job};
 
-use super::claim_markers::was_claimed_in_order;
-use super::pruning::record_skipped_messages;
-use super::sender_checks::{SenderStatus, check_sender};
-use super::tables::{FINISHED, InboxKey, InboxMessage, Link, UNFINISHED};
-use super::task_effects::apply_worker_update;
-use super::{Inbox, queue_receipt};
+use super::Backlog;
+use crate::messaging::inbox::claim_markers::was_claimed_in_order;
+use crate::messaging::inbox::pruning::record_skipped_messages;
+use crate::messaging::inbox::receipts::queue_receipt;
+use crate::messaging::inbox::sender_checks::{SenderStatus, check_sender};
+use crate::messaging::inbox::tables::{FINISHED, InboxKey, InboxMessage, Link, UNFINISHED};
+use crate::messaging::inbox::task_effects::apply_worker_update;
 use crate::messaging::services::Services;
 
 /// Bounds the reads of one search. A further search continues within the step's budget.
@@ -30,18 +27,9 @@ const MAX_SKIPPED_PREDECESSOR_COUNT: usize = 8;
 /// Ends a cycle of links. After it, the sender is asked to name another predecessor.
 const MAX_SEARCH_COUNT: u32 = 512;
 
-/// The messages that have a gap before them.
-#[derive(Default)]
-pub(super) struct Gaps {
-    /// Each awaited id, with a message that waits for it, by agent and sender.
-    successors: HashMap<(AgentId, AgentId), BTreeSet<(MessageId, MessageId)>>,
-    /// The messages whose gap may have closed, by agent, each with its count of incomplete searches.
-    candidates: HashMap<AgentId, Vec<(InboxKey, u32)>>,
-}
-
 /// The nearest earlier message that is missing, or has a gap before it.
 #[derive(Clone, Copy)]
-pub(super) struct Predecessor {
+pub struct Predecessor {
     pub id: MessageId,
     is_missing: bool,
     /// The search has ended at its limit, without reading the rows of `id`.
@@ -56,24 +44,9 @@ impl Link {
     }
 }
 
-impl Gaps {
-    pub fn add_candidate(&mut self, key: InboxKey) {
-        self.candidates.entry(key.agent).or_default().push((key, 0));
-    }
-
-    /// Makes candidates of the messages that wait for the message `key`.
-    pub fn notify_successors(&mut self, key: InboxKey) {
-        let range = (key.id, MessageId::MIN)..=(key.id, MessageId::MAX);
-        let Some(successors) = self.successors.get(&(key.agent, key.sender)) else { return };
-        for &(_, id) in successors.range(range) {
-            self.candidates.entry(key.agent).or_default().push((key.with_id(id), 0));
-        }
-    }
-}
-
-impl Inbox {
+impl Backlog {
     /// Stores a message under `link`, with an ordinal if no gap precedes it.
-    pub(super) fn link_message(
+    pub fn link_message(
         &mut self,
         services: &mut Services,
         key: InboxKey,
@@ -97,18 +70,13 @@ impl Inbox {
         match predecessor {
             None => self.assign_ordinal(services, key, message),
             Some(Predecessor { is_unchecked: true, .. }) if search_count < MAX_SEARCH_COUNT => {
-                self.gaps.candidates.entry(key.agent).or_default().push((key, search_count + 1));
+                self.gaps.continue_search(key, search_count + 1);
             }
             Some(Predecessor { id, is_missing: true, expiry_chain, .. }) => {
                 if let Some((_, time)) = expiry_chain.get_first()
                     && (services.steady_time()..message.copy.expires_at).contains(&time)
                 {
-                    let io = &mut services.context.io;
-                    self.expiry.insert_urgent(
-                        &mut io.store,
-                        io.clock.convert_to_run_time(time),
-                        key,
-                    );
+                    self.expiry.schedule_check(services, time, key);
                 }
                 let disposition = Disposition::UnknownPredecessor(id);
                 queue_receipt(services, key, message.copy.expires_at, disposition);
@@ -123,61 +91,29 @@ impl Inbox {
     }
 
     /// Continues along each stream in which a gap has closed.
-    pub(super) fn propagate_ordinals(&mut self, services: &mut Services) {
-        let agents = self.gaps.candidates.keys().copied();
+    pub fn propagate_ordinals(&mut self, services: &mut Services) {
+        let agents = self.gaps.iter_candidate_agents();
         for agent in agents.filter(|agent| services.is_active(*agent)).collect::<Vec<_>>() {
-            while let Some(&(key, search_count)) = self.gaps.candidates[&agent].last() {
+            while self.gaps.retain_agent(agent) {
                 if !services.context.io.budget.try_charge(Job("ordinals"), Cost::of_rows(3)) {
                     return;
                 }
-                self.gaps.candidates[&agent].pop();
-                if let Some(mut message) = self.get_unfinished(services.store(), key)
+                if let Some((key, search_count)) = self.gaps.pop_candidate(agent)
+                    && let Some(mut message) = self.get_unfinished(services.store(), key)
                     && message.follows_gap()
                 {
                     let link = message.link;
                     self.continue_linking(services, key, &mut message, link, search_count);
                 }
             }
-            self.gaps.candidates.swap_remove(&agent);
         }
     }
 
-    /// Adds a message to the indexes that depend on its link and its ordinal.
-    pub(super) fn add_to_order(&mut self, key: InboxKey, message: &InboxMessage) {
-        if let Some(id) = message.link.predecessor {
-            self.gaps.successors.entry((key.agent, key.sender)).or_default().insert((id, key.id));
-        }
-        self.index_task_update(key, message);
-        self.add_to_stream(key, message);
-    }
-
-    pub(super) fn remove_from_order(
-        &mut self,
-        store: &Store,
-        key: InboxKey,
-        message: &InboxMessage,
-    ) {
-        if let Some(id) = message.link.predecessor
-            && let Entry::Occupied(mut entry) = self.gaps.successors.entry((key.agent, key.sender))
-            && entry.get_mut().remove(&(id, key.id))
-            && entry.get().is_empty()
-        {
-            entry.swap_remove();
-        }
-        self.task_routes.remove_update(key, message);
-        self.remove_from_stream(store, key, message);
-    }
-
-    pub(super) fn is_predecessor_missing(
-        &self,
-        services: &Services,
-        key: InboxKey,
-        link: Link,
-    ) -> bool {
+    pub fn is_predecessor_missing(&self, services: &Services, key: InboxKey, link: Link) -> bool {
         self.follow_links(services, key, link, &mut None).is_some_and(|earlier| earlier.is_missing)
     }
 
-    pub(super) fn find_predecessor(
+    pub fn find_predecessor(
         &self,
         services: &mut Services,
         key: InboxKey,
@@ -191,7 +127,7 @@ impl Inbox {
         predecessor
     }
 
-    pub(super) fn follow_links(
+    pub fn follow_links(
         &self,
         services: &Services,
         key: InboxKey,
@@ -255,7 +191,7 @@ impl Inbox {
                 apply_worker_update(services, key, message);
             }
         }
-        message.ordinal = Some(self.allocate_position());
+        message.ordinal = Some(self.streams.allocate_position());
         if message.is_claimed() {
             self.consumers.schedule_claimants(key.agent);
         }

@@ -4,22 +4,22 @@
 //! never withholds credit: what it needs, such as a lost predecessor, may be anywhere in the mailbox.
 //! The same holds for the answer that an open task awaits, up to the inbox's limits.
 
+mod backpressure;
+
 use std::time::Duration;
 
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::wire::RelayFrame;
-use zoweave_protocol::wire::relay::{
-    Credit, MAX_QUEUEING_DELAY, Refusal, StreamId, TransferAnswer,
-};
+use zoweave_protocol::wire::relay::{Credit, MAX_QUEUEING_DELAY, Refusal, StreamId};
 use zoweave_protocol::{AgentId, Instant, MessageId};
 use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::store::{MAX_SMALL_ITEM_BYTES, ReservePurpose};
 use zoweave_runtime::token_bucket::TokenBucket;
 use zoweave_runtime::{LinkId, Timers};
 
-use super::Inbox;
-use super::accounts::QueueKey;
-use super::backpressure::{InboxDemand, scale_capacity};
+pub(super) use self::backpressure::exceeds_finished_share;
+use self::backpressure::{InboxDemand, scale_capacity};
+use super::backlog::{Backlog, QueueKey};
 use super::tables::{FINISHED, InboxKey};
 use crate::messaging::services::Services;
 use crate::messaging::transport::AcceptedMessage;
@@ -38,10 +38,10 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_mins(5);
 const REFUSAL_CHECKS: Job = Job("inbox refusal checks");
 
 /// Credit belongs to a link, and both ends reset it with the link.
-type LinkStream = (LinkId, StreamId);
+pub(super) type LinkStream = (LinkId, StreamId);
 
 #[derive(Default)]
-pub(super) struct WithheldCredit {
+pub(super) struct Admission {
     full_queues: HashMap<QueueKey, FullQueue>,
     /// Their messages in transit are refused too, so that none overtakes the first.
     refused: HashMap<LinkStream, RefusedStream>,
@@ -50,7 +50,7 @@ pub(super) struct WithheldCredit {
     refusal_checks: Timers<LinkStream>,
     unsent_grants: HashSet<LinkStream>,
     /// Limits the new messages that a full disk takes to keep the streams of open tasks moving.
-    pub(super) predecessor_budget: TokenBucket,
+    predecessor_budget: TokenBucket,
 }
 
 struct RefusedStream {
@@ -79,15 +79,16 @@ struct FullQueue {
     streams: HashSet<LinkStream>,
 }
 
-impl Inbox {
+impl Admission {
     /// Checks whether a message of `stream` is worth opening.
     pub fn admit_stream(
         &mut self,
+        backlog: &Backlog,
         services: &mut Services,
         stream: LinkStream,
         id: MessageId,
     ) -> Result<(), Refusal> {
-        let WithheldCredit { resuming, unsent_grants, .. } = &mut self.withheld_credit;
+        let Self { resuming, unsent_grants, .. } = self;
         if let Some(state) = resuming.get_mut(&stream) {
             if id != state.first_refused_id && id != state.last_refused_id {
                 state.last_refused_id = id;
@@ -97,87 +98,92 @@ impl Inbox {
             }
             resuming.swap_remove(&stream);
         }
-        if self.lacks_disk_space(services, stream.1) {
+        if lacks_disk_space(backlog, services, stream.1) {
             self.refuse_stream(services, stream, id, FullResource::Disk);
         } else if services.store().is_disk_nearly_full()
-            && self.may_await_stream(services, stream.1)
+            && may_await_stream(backlog, services, stream.1)
         {
             services.pins.permit_reserve(stream.1.sender);
         }
-        if self.withheld_credit.refused.contains_key(&stream) {
-            Err(Refusal::InboxFull)
-        } else {
-            Ok(())
-        }
+        self.check_refusal(stream)
     }
 
-    /// Records a message unless the hub should keep it, and returns the answer for the hub.
-    pub fn receive_message(
+    /// Checks whether the inbox takes an opened message, or the hub should keep it.
+    pub fn admit_message(
         &mut self,
-        services: &mut Services,
+        backlog: &Backlog,
+        services: &Services,
         stream: LinkStream,
-        accepted: AcceptedMessage,
-    ) -> TransferAnswer {
+        accepted: &AcceptedMessage,
+    ) -> Result<(), Refusal> {
         let queue = (accepted.header.recipient, accepted.content.queue.clone());
-        if self.exceeds_limit(services, &accepted) && !self.has_record(services, &accepted) {
+        if self.exceeds_limit(backlog, services, accepted)
+            && !has_record(backlog, services, accepted)
+        {
             let id = accepted.header.message_id;
             let is_disk_nearly_full = services.store().is_disk_nearly_full();
-            let account = FullResource::Account(Box::new((&accepted).into()));
-            if self.has_ready_message(&queue) || self.is_fully_claimed(&queue) {
-                self.withhold_credit(queue.clone(), stream);
+            let account = FullResource::Account(Box::new(accepted.into()));
+            if has_ready_message(backlog, &queue) || is_fully_claimed(backlog, &queue) {
+                self.withhold_credit(backlog, queue.clone(), stream);
                 let cause = if is_disk_nearly_full { account } else { FullResource::Queue };
                 self.refuse_stream(services, stream, id, cause);
-            } else if self.get_queue_usage(&queue).message_count == 0
-                || (is_disk_nearly_full && !self.accounts.senders.has_messages(&stream.1.sender))
+            } else if backlog.accounts.get_queue_usage(&queue).message_count == 0
+                || (is_disk_nearly_full && !backlog.accounts.has_sender(stream.1.sender))
             {
                 self.refuse_stream(services, stream, id, account);
             }
         }
-        if self.withheld_credit.refused.contains_key(&stream) {
-            return TransferAnswer::Refused(Refusal::InboxFull);
-        }
-        self.record_and_charge_message(services, accepted);
-        let credit = self.compute_credit(services, &queue, stream.1.sender);
+        self.check_refusal(stream)
+    }
+
+    /// Returns the credit of `stream`, which has just added a message to `queue`.
+    pub fn update_credit(
+        &mut self,
+        backlog: &Backlog,
+        services: &Services,
+        stream: LinkStream,
+        queue: QueueKey,
+    ) -> Credit {
+        let credit = compute_credit(backlog, services, &queue, stream.1.sender);
         if credit == Credit::Exhausted {
-            self.withhold_credit(queue, stream);
+            self.withhold_credit(backlog, queue, stream);
         }
-        TransferAnswer::Accepted(credit)
+        credit
     }
 
     pub fn reset_credit(&mut self, link: LinkId) {
-        let WithheldCredit { full_queues, refused, resuming, .. } = &mut self.withheld_credit;
+        let Self { full_queues, refused, resuming, .. } = self;
         resuming.retain(|stream, _| stream.0 != link);
         refused.retain(|stream, _| stream.0 != link);
         full_queues.values_mut().for_each(|queue| queue.streams.retain(|stream| stream.0 != link));
         full_queues.retain(|_, queue| !queue.streams.is_empty());
     }
 
-    pub(super) fn grant_credit(&mut self, services: &mut Services) {
+    pub fn grant_credit(&mut self, backlog: &Backlog, services: &mut Services) {
         // A refused key event may be the recovery that ends a task.
         for peer in services.pins.take_refused_agents() {
             if services.tasks.has_open_task_with(peer) {
                 services.pins.permit_reserve(peer);
             }
         }
-        let mut full_queues = std::mem::take(&mut self.withheld_credit.full_queues);
-        let refused = &self.withheld_credit.refused;
+        let mut full_queues = std::mem::take(&mut self.full_queues);
+        let refused = &self.refused;
         let drained_queues =
             full_queues.extract_if(.., |queue, FullQueue { resume_usage, streams }| {
                 let has_refusal = || {
                     !refused.is_empty() && streams.iter().any(|stream| refused.contains_key(stream))
                 };
-                let is_draining = match self.has_ready_message(queue) {
+                let is_draining = match has_ready_message(backlog, queue) {
                     true => !has_open_task(services, queue.0) || has_refusal(),
-                    false => self.is_fully_claimed(queue) && has_refusal(),
+                    false => is_fully_claimed(backlog, queue) && has_refusal(),
                 };
-                !is_draining || !self.get_queue_usage(queue).has_reached(*resume_usage)
+                !is_draining || !backlog.accounts.get_queue_usage(queue).has_reached(*resume_usage)
             });
         let mut streams: Vec<_> = drained_queues.flat_map(|(_, queue)| queue.streams).collect();
-        self.withheld_credit.full_queues = full_queues;
+        self.full_queues = full_queues;
 
-        self.check_refusals(services, &mut streams);
-        let WithheldCredit { refused, resuming, refusal_checks, unsent_grants, .. } =
-            &mut self.withheld_credit;
+        self.check_refusals(backlog, services, &mut streams);
+        let Self { refused, resuming, refusal_checks, unsent_grants, .. } = self;
         for stream in streams {
             if let Some(RefusedStream { first_id: id, .. }) = refused.swap_remove(&stream) {
                 resuming
@@ -191,89 +197,51 @@ impl Inbox {
         }
     }
 
-    pub(super) fn next_refusal_check(&self) -> Option<Instant> {
-        self.withheld_credit.refusal_checks.next()
+    pub fn next_timeout(&self) -> Option<Instant> {
+        self.refusal_checks.next()
     }
 
     /// Appends the streams whose refusal has ended to `granted_streams`.
-    fn check_refusals(&mut self, services: &mut Services, granted_streams: &mut Vec<LinkStream>) {
+    fn check_refusals(
+        &mut self,
+        backlog: &Backlog,
+        services: &mut Services,
+        granted_streams: &mut Vec<LinkStream>,
+    ) {
         let now = services.now().monotonic;
-        while self.next_refusal_check().is_some_and(|time| time <= now)
+        while self.next_timeout().is_some_and(|time| time <= now)
             && services.context.io.budget.try_charge(REFUSAL_CHECKS, Cost::of_rows(2))
-            && let Some(stream) = self.withheld_credit.refusal_checks.pop_due(now)
+            && let Some(stream) = self.refusal_checks.pop_due(now)
         {
-            let Some(refused) = self.withheld_credit.refused.get(&stream) else {
-                self.withheld_credit.resuming.swap_remove(&stream);
+            let Some(refused) = self.refused.get(&stream) else {
+                self.resuming.swap_remove(&stream);
                 continue;
             };
             let is_still_refused = match &refused.cause {
-                _ if self.lacks_disk_space(services, stream.1) => true,
+                _ if lacks_disk_space(backlog, services, stream.1) => true,
                 _ if refused.refused_at + REFUSAL_TIMEOUT <= now => false,
                 FullResource::Queue => true,
                 FullResource::Disk => false,
-                FullResource::Account(demand) => self.lacks_capacity(services, demand),
+                FullResource::Account(demand) => self.lacks_capacity(backlog, services, demand),
             };
             if is_still_refused {
-                self.withheld_credit.refusal_checks.set(stream, now + REFUSAL_CHECK_INTERVAL);
+                self.refusal_checks.set(stream, now + REFUSAL_CHECK_INTERVAL);
             } else {
                 granted_streams.push(stream);
             }
         }
     }
 
-    /// A full disk still opens the messages without which accepted work may never finish.
-    fn lacks_disk_space(&self, services: &Services, stream: StreamId) -> bool {
-        let store = services.store();
-        store.is_disk_full()
-            && !(store.can_use_reserve(ReservePurpose::Completion, MAX_SMALL_ITEM_BYTES)
-                && self.may_await_stream(services, stream))
+    fn check_refusal(&self, stream: LinkStream) -> Result<(), Refusal> {
+        if self.refused.contains_key(&stream) { Err(Refusal::InboxFull) } else { Ok(()) }
     }
 
-    /// Whether `stream` may have a new copy of a stored message, its predecessor, or an open task's update.
-    fn may_await_stream(&self, services: &Services, stream: StreamId) -> bool {
-        self.accounts.senders.has_messages(&stream.sender)
-            || (has_open_task(services, stream.recipient)
-                && is_pinned(services.store(), stream.sender))
-    }
-
-    /// A queue without a consumer keeps its credit up to the inbox's limits.
-    fn compute_credit(
-        &self,
-        services: &Services,
-        queue @ (agent, name): &QueueKey,
-        sender: AgentId,
-    ) -> Credit {
-        let has_reached =
-            |usage: Usage, percent| usage.has_reached(scale_capacity(services, percent));
-        let has_consumer =
-            || self.consumers.iter_subscribed_queues(*agent).any(|other| other == name);
-        if !has_reached(self.total_usage(), SCARCE_CREDIT_PERCENT) || !has_consumer() {
-            return Credit::Available;
-        }
-        let Some(next_key) = self.get_first_ready(*agent, name) else { return Credit::Available };
-        let is_light_sender =
-            !has_reached(self.accounts.senders.get_usage(&sender), LIGHT_SENDER_PERCENT);
-        if has_reached(
-            self.get_queue_usage(queue),
-            if is_light_sender { RESERVE_PERCENT } else { 100 },
-        ) && !has_open_task(services, *agent)
-        {
-            return Credit::Exhausted;
-        }
-        match self.get_unfinished(services.store(), next_key) {
-            Some(next) if next.copy.accepted_at + MAX_QUEUEING_DELAY <= services.now().wall => {
-                Credit::Scarce
-            }
-            _ => Credit::Available,
-        }
-    }
-
-    fn withhold_credit(&mut self, queue: QueueKey, stream: LinkStream) {
-        let Usage { message_count, byte_count } = self.get_queue_usage(&queue);
+    fn withhold_credit(&mut self, backlog: &Backlog, queue: QueueKey, stream: LinkStream) {
+        let Usage { message_count, byte_count } = backlog.accounts.get_queue_usage(&queue);
         let resume_usage =
             Usage { message_count: message_count / 2 + 1, byte_count: byte_count / 2 + 1 };
         let full_queue = FullQueue { resume_usage, streams: HashSet::default() };
-        self.withheld_credit.full_queues.entry(queue).or_insert(full_queue).streams.insert(stream);
+        self.full_queues.entry(queue).or_insert(full_queue).streams.insert(stream);
     }
 
     /// The cause of the stream's first refusal stays, because the hub repeats that message first.
@@ -284,36 +252,79 @@ impl Inbox {
         first_id: MessageId,
         cause: FullResource,
     ) {
-        let WithheldCredit { refused, refusal_checks, .. } = &mut self.withheld_credit;
+        let Self { refused, refusal_checks, .. } = self;
         let refused_at = services.now().monotonic;
         refused.entry(stream).or_insert(RefusedStream { cause, refused_at, first_id });
         refusal_checks.set_if_earlier(stream, refused_at + REFUSAL_CHECK_INTERVAL);
     }
+}
 
-    pub(super) fn has_record(
-        &self,
-        services: &Services,
-        AcceptedMessage { header, .. }: &AcceptedMessage,
-    ) -> bool {
-        let key =
-            InboxKey { agent: header.recipient, sender: header.sender, id: header.message_id };
-        self.get_unfinished(services.store(), key).is_some()
-            || services.store().contains(&FINISHED, &key)
-    }
+/// A full disk still opens the messages without which accepted work may never finish.
+fn lacks_disk_space(backlog: &Backlog, services: &Services, stream: StreamId) -> bool {
+    let store = services.store();
+    store.is_disk_full()
+        && !(store.can_use_reserve(ReservePurpose::Completion, MAX_SMALL_ITEM_BYTES)
+            && may_await_stream(backlog, services, stream))
+}
 
-    fn is_fully_claimed(&self, queue: &QueueKey) -> bool {
-        let claimed_count = self.accounts.claims.get_usage(queue).message_count;
-        claimed_count > 0 && claimed_count == self.get_queue_usage(queue).message_count
-    }
+/// Whether `stream` may have a new copy of a stored message, its predecessor, or an open task's update.
+fn may_await_stream(backlog: &Backlog, services: &Services, stream: StreamId) -> bool {
+    backlog.accounts.has_sender(stream.sender)
+        || (has_open_task(services, stream.recipient) && is_pinned(services.store(), stream.sender))
+}
 
-    /// A message that awaits only a lookup counts, since it needs nothing from the mailbox.
-    fn has_ready_message(&self, queue @ (agent, name): &QueueKey) -> bool {
-        self.get_first_ready(*agent, name).is_some() || self.pending_checks.contains_queue(queue)
+/// A queue without a consumer keeps its credit up to the inbox's limits.
+fn compute_credit(
+    backlog: &Backlog,
+    services: &Services,
+    queue @ (agent, name): &QueueKey,
+    sender: AgentId,
+) -> Credit {
+    let has_reached = |usage: Usage, percent| usage.has_reached(scale_capacity(services, percent));
+    let has_consumer =
+        || backlog.consumers.iter_subscribed_queues(*agent).any(|other| other == name);
+    if !has_reached(backlog.accounts.total_usage(), SCARCE_CREDIT_PERCENT) || !has_consumer() {
+        return Credit::Available;
     }
+    let Some(next_key) = backlog.streams.get_first_ready(*agent, name) else {
+        return Credit::Available;
+    };
+    let is_light_sender =
+        !has_reached(backlog.accounts.get_sender_usage(sender), LIGHT_SENDER_PERCENT);
+    if has_reached(
+        backlog.accounts.get_queue_usage(queue),
+        if is_light_sender { RESERVE_PERCENT } else { 100 },
+    ) && !has_open_task(services, *agent)
+    {
+        return Credit::Exhausted;
+    }
+    match backlog.get_unfinished(services.store(), next_key) {
+        Some(next) if next.copy.accepted_at + MAX_QUEUEING_DELAY <= services.now().wall => {
+            Credit::Scarce
+        }
+        _ => Credit::Available,
+    }
+}
 
-    fn get_queue_usage(&self, queue: &QueueKey) -> Usage {
-        self.accounts.queues.get_usage(queue)
-    }
+fn has_record(
+    backlog: &Backlog,
+    services: &Services,
+    AcceptedMessage { header, .. }: &AcceptedMessage,
+) -> bool {
+    let key = InboxKey { agent: header.recipient, sender: header.sender, id: header.message_id };
+    backlog.get_unfinished(services.store(), key).is_some()
+        || services.store().contains(&FINISHED, &key)
+}
+
+fn is_fully_claimed(backlog: &Backlog, queue: &QueueKey) -> bool {
+    let claimed_count = backlog.accounts.count_claims(queue);
+    claimed_count > 0 && claimed_count == backlog.accounts.get_queue_usage(queue).message_count
+}
+
+/// A message that awaits only a lookup counts, since it needs nothing from the mailbox.
+fn has_ready_message(backlog: &Backlog, queue @ (agent, name): &QueueKey) -> bool {
+    backlog.streams.get_first_ready(*agent, name).is_some()
+        || backlog.pending_checks.contains_queue(queue)
 }
 
 fn has_open_task(services: &Services, agent: AgentId) -> bool {

@@ -3,26 +3,26 @@
 use zoweave_protocol::{AgentId, HubId, Name};
 use zoweave_runtime::store::{self, Account, AccountKind, AdmissionError, Store};
 
-use super::tables::{AcceptedCopy, InboxKey};
+use crate::messaging::inbox::tables::{AcceptedCopy, InboxKey};
 use crate::messaging::usage::{Usage, UsageMap};
 
 /// An agent, and one of its queues.
-pub(super) type QueueKey = (AgentId, Option<Name>);
+pub type QueueKey = (AgentId, Option<Name>);
 
 #[derive(Default)]
-pub(super) struct Accounts {
-    pub total: Usage,
-    pub recipients: UsageMap<AgentId>,
-    pub queues: UsageMap<QueueKey>,
+pub struct Accounts {
+    total: Usage,
+    recipients: UsageMap<AgentId>,
+    queues: UsageMap<QueueKey>,
     /// The claimed part of `queues`.
-    pub claims: UsageMap<QueueKey>,
-    pub senders: UsageMap<AgentId>,
+    claims: UsageMap<QueueKey>,
+    senders: UsageMap<AgentId>,
     /// A hub and its nodes can invent any number of senders.
-    pub sender_hubs: UsageMap<HubId>,
+    sender_hubs: UsageMap<HubId>,
 }
 
 impl Accounts {
-    pub fn charge_message(&mut self, key: InboxKey, copy: &AcceptedCopy) {
+    pub(super) fn charge_message(&mut self, key: InboxKey, copy: &AcceptedCopy) {
         self.total.add_message(copy.size_bytes);
         self.recipients.add_message(key.agent, copy.size_bytes);
         self.queues.add_message((key.agent, copy.queue.clone()), copy.size_bytes);
@@ -30,12 +30,64 @@ impl Accounts {
         self.sender_hubs.add_message(copy.sender_hub, copy.size_bytes);
     }
 
-    pub fn release_message(&mut self, key: InboxKey, copy: &AcceptedCopy) {
+    pub(super) fn release_message(&mut self, key: InboxKey, copy: &AcceptedCopy) {
         self.total.remove_message(copy.size_bytes);
         self.recipients.remove_message(key.agent, copy.size_bytes);
         self.queues.remove_message((key.agent, copy.queue.clone()), copy.size_bytes);
         self.senders.remove_message(key.sender, copy.size_bytes);
         self.sender_hubs.remove_message(copy.sender_hub, copy.size_bytes);
+    }
+
+    pub(super) fn add_claim(&mut self, key: InboxKey, copy: &AcceptedCopy) {
+        self.claims.add_message((key.agent, copy.queue.clone()), 0);
+    }
+
+    pub(super) fn remove_claim(&mut self, key: InboxKey, copy: &AcceptedCopy) {
+        self.claims.remove_message((key.agent, copy.queue.clone()), 0);
+    }
+
+    pub fn total_usage(&self) -> Usage {
+        self.total
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.total.message_count == 0
+    }
+
+    pub fn has_recipient(&self, agent: AgentId) -> bool {
+        self.recipients.has_messages(&agent)
+    }
+
+    pub fn has_sender(&self, sender: AgentId) -> bool {
+        self.senders.has_messages(&sender)
+    }
+
+    pub fn get_recipient_usage(&self, agent: AgentId) -> Usage {
+        self.recipients.get_usage(&agent)
+    }
+
+    pub fn get_sender_usage(&self, sender: AgentId) -> Usage {
+        self.senders.get_usage(&sender)
+    }
+
+    pub fn get_hub_usage(&self, hub: HubId) -> Usage {
+        self.sender_hubs.get_usage(&hub)
+    }
+
+    pub fn get_queue_usage(&self, queue: &QueueKey) -> Usage {
+        self.queues.get_usage(queue)
+    }
+
+    pub fn count_claims(&self, queue: &QueueKey) -> u64 {
+        self.claims.get_usage(queue).message_count
+    }
+
+    pub fn iter_recipients(&self) -> impl Iterator<Item = AgentId> {
+        self.recipients.keys().copied()
+    }
+
+    pub fn iter_queues(&self) -> impl Iterator<Item = &QueueKey> {
+        self.queues.keys()
     }
 
     /// A start reads all unfinished messages anyway, so they need no rows in the ledger.
@@ -58,22 +110,22 @@ impl Accounts {
     }
 }
 
-pub(super) fn build_finished_root() -> Account {
+pub fn build_finished_root() -> Account {
     Account::root().child(AccountKind("finished"), &())
 }
 
 /// Holds dead letters and deduplication records.
-pub(super) fn build_finished_account(hub: HubId, sender: AgentId) -> Account {
+pub fn build_finished_account(hub: HubId, sender: AgentId) -> Account {
     build_finished_root().child(AccountKind("hub"), &hub).child(AccountKind("sender"), &sender)
 }
 
 /// It has the same depth, and so the same share of the disk, as one sender.
-pub(super) fn build_results_account() -> Account {
+pub fn build_results_account() -> Account {
     build_finished_root().child(AccountKind("tasks"), &()).child(AccountKind("results"), &())
 }
 
 /// It ignores the free space, since a shortage can pass and a deleted result does not return.
-pub(super) fn exceeds_results_quota(store: &store::Store) -> bool {
+pub fn exceeds_results_quota(store: &store::Store) -> bool {
     const QUOTA: store::Usage = store::Usage { item_count: 1 << 20, byte_count: 1 << 30 };
     let usage = store.get_usage(&build_results_account());
     usage.item_count > QUOTA.item_count || usage.byte_count > QUOTA.byte_count

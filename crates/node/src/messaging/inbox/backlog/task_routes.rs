@@ -7,16 +7,15 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use zoweave_client::types::limits::MAX_BATCH_ITEMS;
 use zoweave_client::types::{ApiError, ErrorCode, TaskRole};
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::{FailureReason, MessageId, Name};
 use zoweave_runtime::Store;
 
-use super::Inbox;
-use super::claims::try_charge_claim;
-use super::tables::{InboxKey, InboxMessage, Lease, State, TASK_OWNERS, TaskOwner, TaskStream};
-use super::task_effects::belongs_to_other_task;
+use super::Backlog;
+use crate::messaging::inbox::tables::{
+    InboxKey, InboxMessage, Lease, State, TASK_OWNERS, TaskOwner, TaskStream,
+};
 use crate::messaging::services::Services;
 use crate::messaging::tasks::{record_attempt, record_request_end};
 
@@ -27,7 +26,7 @@ const CANCELLATION_ORDINAL: u64 = u64::MAX;
 type UpdateKey = (TaskStream, u64, MessageId);
 
 #[derive(Default)]
-pub(super) struct TaskRoutes {
+pub struct TaskRoutes {
     /// The rows of [`TASK_OWNERS`].
     owners: HashMap<TaskStream, Option<TaskOwner>>,
     /// The unfinished updates that have an ordinal.
@@ -37,7 +36,7 @@ pub(super) struct TaskRoutes {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum UpdateStatus {
+pub enum UpdateStatus {
     InStream,
     AwaitingOwner,
     Claimed,
@@ -53,7 +52,7 @@ impl TaskRoutes {
         self.get_owner(stream).is_some()
     }
 
-    pub fn remove_update(&mut self, key: InboxKey, message: &InboxMessage) {
+    pub(super) fn remove_update(&mut self, key: InboxKey, message: &InboxMessage) {
         if let Some(update_key) = build_update_key(key, message) {
             self.updates.remove(&update_key);
         } else if let Some(stream) = get_opened_task(key, message) {
@@ -78,18 +77,21 @@ impl TaskRoutes {
             .map(move |(&(_, _, id), _)| stream.to_message_key(id))
     }
 
-    fn iter_unclaimed(&self, stream: TaskStream) -> impl Iterator<Item = (InboxKey, UpdateStatus)> {
+    pub fn iter_unclaimed(
+        &self,
+        stream: TaskStream,
+    ) -> impl Iterator<Item = (InboxKey, UpdateStatus)> {
         (self.updates.range(build_range(stream, 0)))
             .map(move |(&(_, _, id), &status)| (stream.to_message_key(id), status))
             .filter(|(_, status)| *status != UpdateStatus::Claimed)
     }
 
-    fn get_owner(&self, stream: TaskStream) -> Option<&TaskOwner> {
+    pub fn get_owner(&self, stream: TaskStream) -> Option<&TaskOwner> {
         self.owners.get(&stream)?.as_ref()
     }
 }
 
-impl Inbox {
+impl Backlog {
     /// Gives a task, which may have ended, to the consumer of a process that continues it.
     pub fn transfer_task(
         &mut self,
@@ -178,15 +180,15 @@ impl Inbox {
             if owner.may_overtake
                 && message.task_context.is_some_and(|task| task.role == TaskRole::Worker)
                 && matches!(&message.state, State::Claimed { consumer, .. } if *consumer == owner.consumer)
-                && let Some(consumer) = self.consumers.get_mut(&owner.consumer)
+                && let Some(position) = message.position
             {
-                consumer.input_claims.extend(message.position);
+                self.consumers.add_input_claim(&owner.consumer, position);
             }
         }
     }
 
     /// Makes a ready update wait for its task's owner, unless that is `consumer`. Returns whether it did.
-    pub(super) fn reserve_for_owner(
+    pub fn reserve_for_owner(
         &mut self,
         services: &mut Services,
         key: InboxKey,
@@ -214,7 +216,7 @@ impl Inbox {
     }
 
     /// Makes the consumer that is claiming a worker's message the owner of its task.
-    pub(super) fn acquire_task(
+    pub fn acquire_task(
         &mut self,
         services: &mut Services,
         key: InboxKey,
@@ -301,74 +303,6 @@ impl Inbox {
                 }
             }
         }
-    }
-
-    /// Claims the updates that are reserved for the consumer. With `may_overtake`, it also
-    /// claims those that wait behind other messages.
-    pub(super) fn claim_task_updates(
-        &mut self,
-        services: &mut Services,
-        name: &Name,
-        may_overtake: bool,
-    ) {
-        let Some(consumer) = self.consumers.get_mut(name) else { return };
-        // A closing consumer would get each update again that it releases.
-        if consumer.is_closing() {
-            if consumer.claims.is_empty() {
-                for stream in consumer.tasks.clone() {
-                    self.release_task(services, stream);
-                }
-            }
-            return;
-        }
-        let routes = &self.task_routes;
-        consumer.notified_tasks.retain(|stream| routes.iter_unclaimed(*stream).next().is_some());
-        for stream in consumer.notified_tasks.clone() {
-            while let Some((key, message)) =
-                self.find_claimable_update(services, name, stream, may_overtake)
-                && try_charge_claim(services)
-            {
-                self.claim_message(services, key, message, name);
-            }
-        }
-    }
-
-    fn find_claimable_update(
-        &self,
-        services: &Services,
-        name: &Name,
-        stream: TaskStream,
-        may_overtake: bool,
-    ) -> Option<(InboxKey, InboxMessage)> {
-        let consumer = self.consumers.get(name).filter(|consumer| consumer.covers(stream.agent))?;
-        let max_in_flight = consumer.poll?.max_in_flight;
-        let role = services.tasks.get_open_role(stream.key());
-        // The unread input of one task must not stop the handlers of others.
-        let is_exempt = (self.task_routes.get_owner(stream)?.may_overtake || max_in_flight == 0)
-            && (consumer.claims.len() < max_in_flight + MAX_BATCH_ITEMS
-                || (role == Some(TaskRole::Worker)
-                    && self.task_routes.iter_claimed(stream).count() < MAX_BATCH_ITEMS));
-        let is_allowed = |status| match status {
-            UpdateStatus::AwaitingOwner => is_exempt || consumer.has_demand_for(stream.agent),
-            _ => is_exempt && may_overtake,
-        };
-        let (key, message) = (self.task_routes.iter_unclaimed(stream))
-            .take_while(|(_, status)| is_allowed(*status) && services.is_attached(stream.agent))
-            .map_while(|(key, _)| Some((key, self.get_unfinished(services.store(), key)?)))
-            // The update of a later task with this id must not overtake that task's request.
-            .find(|(key, message)| {
-                matches!(message.state, State::AwaitingOwner { .. })
-                    || !belongs_to_other_task(services, *key, message)
-            })?;
-        let is_claimable = match message.state {
-            // A worker's cancellation must not end the task before its earlier updates arrive.
-            _ if message.ordinal.is_none() && role == Some(TaskRole::Requester) => false,
-            State::AwaitingOwner { .. } => true,
-            State::AwaitingCopy | State::Delayed => false,
-            // A consumer that can take the earlier messages gets the update after them.
-            _ => !consumer.has_demand_in(key.agent, &message.copy.queue),
-        };
-        is_claimable.then_some((key, message))
     }
 
     fn set_owner(&mut self, store: &mut Store, stream: TaskStream, owner: Option<TaskOwner>) {

@@ -1,15 +1,18 @@
-//! Expires the messages of an earlier process on time. Their entries in the expiry index are in run
-//! time, and so are late by the node's downtime.
+//! When each message and each deduplication record is checked for its expiry.
+//!
+//! The index is in run time, so the entries of an earlier process are late by the node's downtime.
+//! A scan indexes those messages again.
 
 use std::ops::Bound;
 use std::time::Duration;
 
 use zoweave_protocol::settings::MAX_MESSAGE_TTL;
-use zoweave_protocol::{Instant, Timestamp};
+use zoweave_protocol::{AgentId, Instant, Timestamp};
+use zoweave_runtime::Store;
 use zoweave_runtime::scheduling::{Cost, Job};
 
-use super::Inbox;
-use super::tables::{InboxKey, InboxMessage, UNFINISHED};
+use super::tables::{EXPIRY, InboxKey, InboxMessage, UNFINISHED};
+use crate::messaging::expiry::ExpiryIndex;
 use crate::messaging::services::Services;
 
 const JOB: Job = Job("inbox downtime expiry");
@@ -17,8 +20,13 @@ const PAGE_ROW_COUNT: usize = 64;
 /// A scan indexes the messages that expire within this time again, which bounds the rate of scans.
 const SCAN_HORIZON: Duration = Duration::from_mins(10);
 
+pub(super) struct MessageExpiry {
+    index: ExpiryIndex<InboxKey>,
+    downtime: DowntimeExpiry,
+}
+
 #[derive(Default)]
-pub(super) struct DowntimeExpiry {
+struct DowntimeExpiry {
     /// The loaded messages have lower body numbers.
     end_body_number: u64,
     /// The earliest expiry of a loaded message that no scan has indexed.
@@ -28,10 +36,35 @@ pub(super) struct DowntimeExpiry {
     next_scan_at: Option<Instant>,
 }
 
-impl DowntimeExpiry {
-    pub fn add_message(&mut self, message: &InboxMessage) {
-        self.end_body_number = self.end_body_number.max(message.body_number + 1);
-        self.next_expiry = self.next_expiry.into_iter().chain([message.copy.expires_at]).min();
+impl MessageExpiry {
+    pub fn load(store: &Store) -> Self {
+        let index = ExpiryIndex::load(store, &EXPIRY, InboxKey::first_of(AgentId::MIN));
+        Self { index: index.with_urgency(), downtime: DowntimeExpiry::default() }
+    }
+
+    pub fn add_loaded_message(&mut self, message: &InboxMessage) {
+        self.downtime.add_message(message);
+    }
+
+    /// Checks the message as soon as the steady time reaches `time`.
+    pub fn schedule_check(&mut self, services: &mut Services, time: Timestamp, key: InboxKey) {
+        let io = &mut services.context.io;
+        self.index.insert_urgent(&mut io.store, io.clock.convert_to_run_time(time), key);
+    }
+
+    /// Checks the message again at `run_time`, or with a later batch.
+    pub fn repeat_check(&mut self, store: &mut Store, run_time: Timestamp, key: InboxKey) {
+        self.index.insert(store, run_time, key);
+    }
+
+    /// Returns a batch of the messages whose check is due. Each flush must call it.
+    pub fn pop_due(&mut self, services: &mut Services, is_backlog_empty: bool) -> Vec<InboxKey> {
+        if is_backlog_empty {
+            self.downtime = DowntimeExpiry::default();
+            self.index.clear_urgency();
+        }
+        self.reindex_loaded_messages(services);
+        self.index.pop_due_by_run_time(services.context.io)
     }
 
     /// Returns the run time at which the timeout of the request `message` has passed since its arrival.
@@ -44,23 +77,19 @@ impl DowntimeExpiry {
         let clock = &services.context.io.clock;
         let timeout = Duration::from_millis(message.send.latest?.lifetime_ms).min(MAX_MESSAGE_TTL);
         let wall_age = (message.arrival_wall_time.zip(clock.get_reference_time()))
-            .filter(|_| message.body_number < self.end_body_number)
+            .filter(|_| message.body_number < self.downtime.end_body_number)
             .map(|(arrival, hub_time)| hub_time.min(clock.steady_time()).duration_since(arrival));
         let latest_arrival = clock.run_time() - wall_age.unwrap_or_default();
         Some(message.arrival_run_time.into_iter().fold(latest_arrival, Ord::min) + timeout)
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
-        self.next_scan_at
+        self.index.next_timeout().into_iter().chain(self.downtime.next_scan_at).min()
     }
-}
 
-impl Inbox {
-    pub(super) fn reindex_loaded_messages(&mut self, services: &mut Services) {
-        let (state, io) = (&mut self.downtime_expiry, &mut *services.context.io);
-        if self.accounts.total.message_count == 0 {
-            *state = DowntimeExpiry::default();
-        }
+    fn reindex_loaded_messages(&mut self, services: &mut Services) {
+        let (state, io) = (&mut self.downtime, &mut *services.context.io);
+
         let now = io.clock.steady_time();
         state.scan = state.scan.or_else(|| {
             let earliest = state.next_expiry.take_if(|time| *time <= now)?;
@@ -81,11 +110,18 @@ impl Inbox {
                     state.add_message(&message);
                 } else {
                     let run_time = io.clock.convert_to_run_time(expires_at);
-                    self.expiry.insert_urgent(&mut io.store, run_time, key);
+                    self.index.insert_urgent(&mut io.store, run_time, key);
                 }
             }
         }
         state.next_scan_at =
             state.next_expiry.map(|time| io.now.monotonic + time.duration_since(now));
+    }
+}
+
+impl DowntimeExpiry {
+    fn add_message(&mut self, message: &InboxMessage) {
+        self.end_body_number = self.end_body_number.max(message.body_number + 1);
+        self.next_expiry = self.next_expiry.into_iter().chain([message.copy.expires_at]).min();
     }
 }

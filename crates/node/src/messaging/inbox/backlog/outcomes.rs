@@ -1,0 +1,216 @@
+//! Decides whether a recorded message may still be offered, and replaces its row with its outcome.
+//!
+//! A recovery, a retirement or an access rule takes effect at once, because each claim repeats these checks.
+
+use zoweave_protocol::content::TaskPart;
+use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::{AgentId, Failure, FailureReason};
+
+use super::{Backlog, build_finished_account};
+use crate::messaging::inbox::claim_markers::{find_lost_failure, is_still_released};
+use crate::messaging::inbox::logged_claims::may_have_lost_claim;
+use crate::messaging::inbox::receipts::queue_outcome;
+use crate::messaging::inbox::sender_checks::is_blocked;
+use crate::messaging::inbox::tables::{
+    FINISHED, FinishedMessage, InboxKey, InboxMessage, UNCHECKED_RETRIES, UNFINISHED,
+};
+use crate::messaging::inbox::task_effects;
+use crate::messaging::inbox::task_results::record_lost_update;
+use crate::messaging::services::Services;
+
+impl Backlog {
+    pub fn acknowledge_message(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        message: InboxMessage,
+    ) {
+        // The sender's outcome for a dead letter is final.
+        if message.dead_letter_reason.is_none() {
+            let claim =
+                services.build_claim(key.agent, key.sender, key.id, message.copy.expires_at);
+            services.identity.report_delivery(services.context, key.agent, claim);
+        }
+        self.finish_message(services, key, message, Ok(()))
+    }
+
+    /// Returns why an unclaimed message must not be offered, whatever copy arrives next.
+    pub fn find_failure_reason(
+        &self,
+        services: &Services,
+        key: InboxKey,
+        message: &InboxMessage,
+    ) -> Option<FailureReason> {
+        let is_retried = message.dead_letter_reason.is_some();
+        if !is_retried && message.copy.expires_at <= services.steady_time() {
+            Some(FailureReason::Expired)
+        } else if self.is_abandoned(key, message) {
+            Some(FailureReason::OutcomeUnknown)
+        } else if is_retried {
+            None
+        } else if may_have_lost_claim(
+            services,
+            key,
+            message.recipient_sequence_number,
+            message.send.latest,
+            message.copy.expires_at,
+        ) && !is_still_released(services, key, message)
+            && !mutation::is_removed(Rule::ClaimChecksImports)
+        {
+            Some(FailureReason::OutcomeUnknown)
+        } else if is_blocked(services, key) {
+            Some(FailureReason::Blocked)
+        } else {
+            find_fenced_task_reason(services, key, message)
+        }
+    }
+
+    /// Keeps the message as a dead letter if its outcome is unknown.
+    pub fn fail_message(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        message: InboxMessage,
+        reason: FailureReason,
+    ) {
+        if reason == FailureReason::OutcomeUnknown {
+            if message.dead_letter_reason.is_none()
+                && let Some(reason) = find_lost_failure(services, key, message.copy.expires_at)
+            {
+                return self.fail_message(services, key, message, reason);
+            }
+            let claim =
+                services.build_claim(key.agent, key.sender, key.id, message.copy.expires_at);
+            return match services.identity.has_lost_delivery(services.context, key.agent, claim) {
+                true => self.finish_message(services, key, message, Ok(())),
+                false => self.move_to_dead_letters(services, key, message, reason),
+            };
+        }
+        if reason == FailureReason::Expired {
+            record_lost_update(services, key, &message, |counts| counts.expired_count += 1);
+        }
+        let failure = message.build_failure(reason);
+        self.finish_message(services, key, message, Err(failure));
+    }
+
+    /// Makes dead letters of the agent's claimed and retried messages. Another state of the node, of
+    /// which this one has no record, may have finished them.
+    pub fn fail_claimed_messages(&mut self, services: &mut Services, agent: AgentId) {
+        let mut keys = self.consumers.list_claims(agent);
+        keys.extend(
+            self.retried_messages.range(InboxKey::first_of(agent)..=InboxKey::last_of(agent)),
+        );
+        for key in keys {
+            if let Some(message) = self.get_unfinished(services.store(), key) {
+                self.fail_message(services, key, message, FailureReason::OutcomeUnknown);
+            }
+        }
+    }
+
+    pub fn move_to_dead_letters(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        mut message: InboxMessage,
+        reason: FailureReason,
+    ) {
+        let failure = Failure { reason, may_have_been_processed: true };
+        self.record_outcome(services, key, &mut message, Err(failure));
+        self.dead_letters.add_message(services, key, message, reason);
+    }
+
+    /// Finishes a message that does not become a dead letter.
+    fn finish_message(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        mut message: InboxMessage,
+        result: Result<(), Failure>,
+    ) {
+        self.record_outcome(services, key, &mut message, result);
+        self.task_results.release_body(services, key, message);
+    }
+
+    /// Replaces an unfinished message's row with its deduplication record, and queues its receipt.
+    fn record_outcome(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        message: &mut InboxMessage,
+        result: Result<(), Failure>,
+    ) {
+        let was_claimed_in_order =
+            message.is_claimed() && !message.is_task_update() && !message.follows_gap();
+        self.remove_from_indexes(services.store(), key, message);
+        self.accounts.release_message(key, &message.copy);
+        services.store_mut().delete(&UNFINISHED, &key);
+        if message.dead_letter_reason.is_some() {
+            self.retried_messages.remove(&key);
+            services.store_mut().delete(&UNCHECKED_RETRIES, &message.body_number);
+        } else {
+            let finished = FinishedMessage {
+                result,
+                send: message.send,
+                release_count: message.release_count,
+                expires_at: message.copy.expires_at,
+                retained_until: services
+                    .context
+                    .io
+                    .clock
+                    .compute_retention_deadline(message.copy.expires_at),
+                recipient_sequence_number: message.recipient_sequence_number,
+                is_extended: message.is_extended,
+                was_claimed_in_order,
+                link: message.link,
+                sender_hub: message.copy.sender_hub,
+                follows_task_end: false,
+            };
+            store_outcome(services, key, message.copy.task, finished);
+        }
+        self.gaps.notify_successors(key);
+        self.handle_finished_task_message(services, key, message);
+    }
+}
+
+/// Writes the deduplication record and queues the receipt. A failure can end the message's task.
+pub fn store_outcome(
+    services: &mut Services,
+    key: InboxKey,
+    task: Option<TaskPart>,
+    mut finished: FinishedMessage,
+) {
+    let task = task_effects::filter_current_task(services, key, task, finished.send);
+    finished.follows_task_end = finished.result.is_err()
+        && task.is_some_and(|part| task_effects::is_ended_by_application(services, key, part));
+    services
+        .store_mut()
+        .charge_account(&build_finished_account(finished.sender_hub, key.sender), 0);
+    services.store_mut().put(&FINISHED, &key, &finished);
+    queue_outcome(services, key, finished);
+    if let (Some(part), Err(failure)) = (task, finished.result) {
+        let task_key = key.to_task_stream(part).key();
+        services.tasks.handle_receive_failure(
+            services.context,
+            task_key,
+            key.sender,
+            failure.reason,
+        );
+    }
+}
+
+/// Returns why the message fails if its task is older than the agent's latest recovery.
+fn find_fenced_task_reason(
+    services: &Services,
+    key: InboxKey,
+    message: &InboxMessage,
+) -> Option<FailureReason> {
+    let (part, fence) = (message.copy.task?, services.identity.get_agent(key.agent)?.fence());
+    match part {
+        TaskPart::Request { worker_sequence_number, .. } => {
+            (worker_sequence_number < fence).then_some(FailureReason::PeerRestored)
+        }
+        // The state of its task decides for an update that has not had its effect.
+        _ => (message.task_context.is_some() && message.recipient_sequence_number < fence)
+            .then_some(FailureReason::TaskEnded),
+    }
+}
