@@ -185,5 +185,16 @@ pub(crate) fn build_report(
         groups,
         rounds,
         has_mail_in_transit,
+        majority_round_trip_ms: compute_majority_round_trip_ms(context),
     }
+}
+
+fn compute_majority_round_trip_ms(context: &Context) -> Option<u32> {
+    let cosigners = &context.federation.get_group(context.hub_id)?.cosigners;
+    let connected = cosigners.iter().filter(|hub| context.links.is_responsive(**hub));
+    let mut round_trips =
+        Vec::from_iter(connected.filter_map(|hub| context.links.get_round_trip(*hub)));
+    round_trips.sort_unstable();
+    // The hub itself is one member of the majority.
+    round_trips.get(cosigners.len().div_ceil(2) - 1)?.as_millis().try_into().ok()
 }

@@ -130,6 +130,48 @@ async fn two_lost_cosigners_are_replaced_in_steps_under_traffic() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn majorities_move_into_their_areas_under_traffic() {
+    let (mut federation, alice, bob) = TestFederation::start_with_agents(10).await;
+    let traffic = Traffic::start(&alice, &bob);
+    let directory = &federation.path().to_owned();
+    run_command(
+        directory,
+        "federation set-area federation.json even hub-0 hub-2 hub-4 hub-6 hub-8",
+    );
+    assert_command_fails(
+        directory,
+        "federation set-area federation.json odd hub-1 hub-11",
+        "hub-11",
+    );
+    plan_and_sign(directory, "set-area", "Odd hub-1 hub-3 hub-5 hub-7 HUB-9");
+    run_command(directory, PUBLISH);
+    let report = run_command(directory, "doctor node-0");
+    assert!(report.contains("area \"even\" has 3 members of the group of hub-0"), "{report}");
+
+    let reassign = "federation reassign-cosigners federation.json --maintainer-key maintainer.key";
+    run_command(directory, reassign);
+    let placed = load_federation(&federation.federation_path()).unwrap();
+    for group in placed.groups() {
+        let get_parity = |hub| placed.get_index(hub).unwrap() % 2;
+        let local_members =
+            group.members().filter(|hub| get_parity(*hub) == get_parity(group.home));
+        assert_eq!(local_members.count(), 5);
+    }
+    wait_for_version(&federation.hubs, placed.version()).await;
+    rotate_key(&alice).await;
+    traffic.stop_and_verify().await;
+    let report = run_command(directory, "doctor node-0");
+    assert!(report.contains("hub-0 reaches a majority") && !report.contains("area \""), "{report}");
+    let repeated = run_json_command(directory, reassign);
+    assert_eq!(repeated["version"], placed.version());
+
+    for index in [9, 7, 5, 3, 1] {
+        federation.hubs.remove(index).process.kill().await.unwrap();
+    }
+    rotate_key(&alice).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn hub_is_emptied_and_removed_under_traffic() {
     let (mut federation, alice, bob) = TestFederation::start_with_agents(4).await;
     let traffic = Traffic::start(&alice, &bob);

@@ -187,7 +187,8 @@ impl FederationFile {
         }
     }
 
-    fn assign_founding_cosigners(&mut self) {
+    /// Assigns all cosigners afresh, in a federation that has not run yet.
+    pub fn assign_founding_cosigners(&mut self) {
         self.hubs.iter_mut().for_each(|hub| hub.cosigners.clear());
         let homes = 0..self.hubs.len();
         let mut assignment = Assignment::new(self);

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{FederationFile, HubEntry};
+use super::{FederationError, FederationFile, HubEntry};
 use crate::HubId;
 
 /// Values are free text, and are compared without regard to ASCII letter case.
@@ -39,6 +39,15 @@ impl FederationFile {
         let domain = self.locations.get(&hub.id).and_then(|hint| hint.failure_domain.as_deref());
         let host = hub.address.rsplit_once(':').map_or(hub.address.as_str(), |(host, _)| host);
         domain.unwrap_or(host).to_ascii_lowercase()
+    }
+
+    /// Sets the area of the hubs with these `names`, and keeps their other hints.
+    pub fn set_area(&mut self, names: &[String], area: &str) -> Result<(), FederationError> {
+        for name in names {
+            let hub = self.hubs[self.find_index(name)?].id;
+            self.locations.entry(hub).or_default().area = Some(area.to_owned());
+        }
+        Ok(())
     }
 
     pub(super) fn set_location(&mut self, hub: HubId, location: HubLocation) {

@@ -20,6 +20,11 @@ pub enum FederationChange {
         hub: String,
         location: HubLocation,
     },
+    /// Changes no group, and no other hint.
+    SetArea {
+        hubs: Vec<String>,
+        area: String,
+    },
     /// Without a `replacement`, the best available hub is chosen.
     ReplaceCosigner {
         hub: String,
@@ -58,6 +63,11 @@ impl FederationFile {
             FederationChange::SetLocation { hub, location } => {
                 let mut draft = self.clone();
                 draft.set_location(self.hubs[self.find_index(&hub)?].id, location);
+                plan.push_version(draft)?;
+            }
+            FederationChange::SetArea { hubs, area } => {
+                let mut draft = self.clone();
+                draft.set_area(&hubs, &area)?;
                 plan.push_version(draft)?;
             }
             FederationChange::ReplaceCosigner { hub, cosigner, replacement } => {

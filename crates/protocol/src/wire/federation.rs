@@ -38,6 +38,8 @@ pub struct FederationReport {
     pub rounds: RoundReport,
     /// Whether the hub stores envelopes for other hubs or their groups.
     pub has_mail_in_transit: bool,
+    /// The round trip within which a majority of the hub's own group answers it, if that is measured.
+    pub majority_round_trip_ms: Option<u32>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -100,3 +100,32 @@ pub(super) fn is_successor(previous: &FederationFile, next: &FederationFile) -> 
 pub(super) fn store_version(store: &mut Store, file: &FederationFile) {
     store.put(&VERSIONS, &file.version, file);
 }
+
+#[cfg(test)]
+mod tests {
+    use zoweave_protocol::{HubDescriptor, SigningKey};
+
+    use super::*;
+
+    #[test]
+    fn stored_file_with_locations_keeps_its_signature() {
+        let describe_hub = |index| HubDescriptor {
+            name: format!("hub{index}"),
+            id: HubId([index; 32]),
+            operator: format!("operator{index}"),
+            address: format!("hub{index}.example:7410"),
+            location: HubLocation { region: Some("east".into()), ..HubLocation::default() },
+        };
+        let (hubs, key) = ((0..2).map(describe_hub).collect(), SigningKey::from_seed([1; 32]));
+        let file = FederationFile::create_signed(hubs, &key, Timestamp(1));
+        let FederationFile { version, issued_at, maintainers, hubs, locations, signatures } =
+            file.clone();
+        let drop_area = |(hub, hints): (_, HubLocation)| (hub, hints.region, hints.failure_domain);
+        let locations = Vec::from_iter(locations.into_iter().map(drop_area));
+        let old_row = (version, issued_at, maintainers, hubs, locations, signatures);
+        let mut store = Store::in_memory();
+        store.put(&Table::new(table_ids::FEDERATION_VERSIONS), &version, &old_row);
+        ADD_HUB_AREAS.run_to_completion(&mut store);
+        assert_eq!(*Federation::new(read_version(&store, version).unwrap()).unwrap().file(), file);
+    }
+}

@@ -275,7 +275,7 @@ impl Profile {
         waits.extend(triggers.into_iter().filter(|_| rng.random_ratio(1, 3)));
         let (settings, timing) = (draw_settings(rng), draw_timing(rng));
         Self {
-            options: Options { seed, hub_count, node_hubs, settings, timing },
+            options: Options { seed, hub_count, node_hubs, settings, timing, ..Options::default() },
             scenario: None,
             agent_nodes: (0..node_count).chain(rng.random_ratio(1, 3).then_some(0)).collect(),
             agents_per_link: if rng.random() { NonZeroUsize::MIN } else { NonZeroUsize::MAX },

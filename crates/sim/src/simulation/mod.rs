@@ -13,7 +13,7 @@ use zoweave_client::types::EventData;
 use zoweave_hub::{Hub, HubConfig};
 use zoweave_node::keyring::MemoryKeyring;
 use zoweave_node::{Node, NodeConfig, read_claims};
-use zoweave_protocol::federation::FederationFile;
+use zoweave_protocol::federation::{FederationFile, HubLocation};
 use zoweave_protocol::invitation::InvitationId;
 use zoweave_protocol::{
     Digest, Federation, HubDescriptor, HubId, Instant, Invitation, RotationSecret, Settings,
@@ -41,6 +41,8 @@ pub struct Options {
     pub hub_count: usize,
     /// The home hub of each node.
     pub node_hubs: Vec<usize>,
+    /// The hints of the first hubs.
+    pub hub_locations: Vec<HubLocation>,
     pub settings: Settings,
     pub timing: Timing,
 }
@@ -48,8 +50,8 @@ pub struct Options {
 /// Six hubs, and nodes 0, 1 and 2 on the hubs with the same indexes.
 impl Default for Options {
     fn default() -> Self {
-        let (settings, timing) = Default::default();
-        Self { seed: 0, hub_count: 6, node_hubs: vec![0, 1, 2], settings, timing }
+        let (hub_locations, settings, timing) = Default::default();
+        Self { seed: 0, hub_count: 6, node_hubs: vec![0, 1, 2], hub_locations, settings, timing }
     }
 }
 
@@ -90,7 +92,7 @@ enum EventSource {
 impl Simulation {
     /// Creates a federation whose processes are stopped, so that their configuration can be changed.
     pub fn new(options: Options) -> Self {
-        let Options { seed, hub_count, node_hubs, settings, timing } = options;
+        let Options { seed, hub_count, node_hubs, hub_locations, settings, timing } = options;
         let keys: Vec<SigningKey> = (0..hub_count)
             .map(|hub| Digest::hash_bytes(format!("seed {seed} hub {hub}").as_bytes()))
             .map(|digest| SigningKey::from_seed(digest.0))
@@ -100,7 +102,7 @@ impl Simulation {
             id: key.public_key().into(),
             operator: format!("operator{hub}"),
             address: format!("hub{hub}.invalid:7400"),
-            location: Default::default(),
+            location: hub_locations.get(hub).cloned().unwrap_or_default(),
         });
         let file = FederationFile::create_signed(
             descriptors.collect(),

@@ -15,6 +15,7 @@ mod limits;
 mod links;
 mod message_cost;
 mod messaging;
+mod placement;
 mod relay;
 mod rollbacks;
 mod session_log;

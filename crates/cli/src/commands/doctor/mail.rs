@@ -11,7 +11,7 @@ use zoweave_hub::health::{Severity, assess_quorum};
 use zoweave_protocol::Federation;
 use zoweave_runtime::config::CommonConfig;
 
-use super::network::{fetch_round_report, resolve_address};
+use super::network::{fetch_hub_report, resolve_address};
 use super::report::Report;
 use super::run_probe;
 use crate::commands::wait_reason::PROBE_DURATION;
@@ -101,7 +101,8 @@ impl Delay<'_> {
         if !is_awaited && self.wait.hop != Hop::RecipientHub {
             return None;
         }
-        let rounds = fetch_round_report(&resolve_address(config, hub)).await;
+        let rounds =
+            fetch_hub_report(&resolve_address(config, hub)).await.map(|report| report.rounds);
         match rounds.map(|rounds| assess_quorum(&rounds, federation)) {
             Err(error) => Some(format!("{name} does not answer this host: {error:#}")),
             Ok(quorum) if quorum.severity == Severity::Error => {

@@ -5,6 +5,7 @@ mod hub;
 mod mail;
 pub(super) mod network;
 mod node;
+mod placement;
 mod report;
 
 use std::path::PathBuf;

@@ -5,12 +5,13 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Result, bail};
 use futures_util::future::join_all;
 use zoweave_hub::health::assess_quorum;
-use zoweave_protocol::wire::federation::RoundReport;
+use zoweave_protocol::wire::federation::FederationReport;
 use zoweave_protocol::{Federation, Frame, Group, HubEntry, HubId, Timestamp};
 use zoweave_runtime::config::CommonConfig;
 use zoweave_runtime::federation::FederationClient;
 use zoweave_runtime::network::ClientLink;
 
+use super::placement::check_placement;
 use super::report::Report;
 use super::run_probe;
 
@@ -46,10 +47,16 @@ pub async fn check_group(
             format!("{} and all its cosigners answer", members[0].name),
         );
     }
+    let reachable = Vec::from_iter(clock_offsets.iter().map(|(hub, _)| *hub));
+    let home_report = match reachable.iter().find(|hub| hub.id == home) {
+        Some(hub) => fetch_hub_report(hub).await.ok(),
+        None => None,
+    };
     if !report.has_check("quorum") {
-        let reachable = Vec::from_iter(clock_offsets.iter().map(|(hub, _)| *hub));
-        check_quorum(report, &federation, group, &reachable).await;
+        check_quorum(report, &federation, group, &reachable, home_report.as_ref());
     }
+    let round_trip_ms = home_report.and_then(|report| report.majority_round_trip_ms);
+    check_placement(report, federation.file(), &members, round_trip_ms);
     check_clocks(report, &clock_offsets, config.settings.max_clock_skew);
 }
 
@@ -79,9 +86,8 @@ pub fn resolve_address(config: &CommonConfig, hub: &HubEntry) -> HubEntry {
     HubEntry { address: hub.select_address(&config.peer_addresses).to_owned(), ..hub.clone() }
 }
 
-pub async fn fetch_round_report(hub: &HubEntry) -> Result<RoundReport> {
-    run_probe(async { Ok(FederationClient::connect(hub).await?.fetch_report().await?.rounds) })
-        .await
+pub async fn fetch_hub_report(hub: &HubEntry) -> Result<FederationReport> {
+    run_probe(async { Ok(FederationClient::connect(hub).await?.fetch_report().await?) }).await
 }
 
 /// Returns the least amount in milliseconds by which the clock of `hub` is ahead of this host's,
@@ -110,16 +116,15 @@ fn report_unreachable(report: &mut Report, hub: &HubEntry, home: HubId, error: a
 }
 
 /// Only the home hub knows whether its rounds complete: a cosigner can accept a link and not sign.
-async fn check_quorum(
+fn check_quorum(
     report: &mut Report,
     federation: &Federation,
     group: &Group,
     reachable: &[&HubEntry],
+    home_report: Option<&FederationReport>,
 ) {
-    if let Some(home) = reachable.iter().find(|hub| hub.id == group.home)
-        && let Ok(rounds) = fetch_round_report(home).await
-    {
-        return report.add_hub_finding(assess_quorum(&rounds, federation));
+    if let Some(home_report) = home_report {
+        return report.add_hub_finding(assess_quorum(&home_report.rounds, federation));
     }
     let message = format!(
         "the home hub reports no rounds; {} of its {} cosigners answer, and a round needs {}",

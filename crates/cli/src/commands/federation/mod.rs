@@ -53,6 +53,23 @@ pub enum FederationCommand {
         #[command(flatten)]
         location: LocationArguments,
     },
+    /// Put hubs into an area, such as a continent; `reassign-cosigners` then moves their majorities there
+    SetArea {
+        file: PathBuf,
+        #[arg(value_parser = NonEmptyStringValueParser::new())]
+        area: String,
+        #[arg(required = true)]
+        hubs: Vec<String>,
+    },
+    /// Choose the cosigners of every hub again, and replace at most one per group and version
+    ReassignCosigners {
+        file: PathBuf,
+        /// Also sign the whole plan with this private key, and publish it
+        #[arg(long, value_name = "FILE")]
+        maintainer_key: Option<PathBuf>,
+        #[command(flatten)]
+        options: publish::PublishOptions,
+    },
     /// Replace one cosigner of a hub
     ReplaceCosigner {
         file: PathBuf,
@@ -139,6 +156,12 @@ impl FederationCommand {
                 &file,
                 FederationChange::SetLocation { hub, location: location.into() },
             )?,
+            Self::SetArea { file, area, hubs } => {
+                plan_change(&file, FederationChange::SetArea { hubs, area })?
+            }
+            Self::ReassignCosigners { file, maintainer_key, options } => {
+                reassign_cosigners(&file, maintainer_key.as_deref(), options).await?
+            }
             Self::ReplaceCosigner { file, hub, cosigner, replacement } => plan_change(
                 &file,
                 FederationChange::ReplaceCosigner { hub, cosigner, replacement },
@@ -180,6 +203,25 @@ fn create_federation(path: &Path, key_path: &Path) -> Result<Plan> {
 
 fn plan_change(path: &Path, change: FederationChange) -> Result<Plan> {
     Plan::edit(path, |plan| plan.add_change(change))
+}
+
+/// A repeated call continues an interrupted one, since it plans from the last planned version.
+async fn reassign_cosigners(
+    path: &Path,
+    key_path: Option<&Path>,
+    options: publish::PublishOptions,
+) -> Result<Plan> {
+    let key = key_path.map(read_key).transpose()?;
+    let plan = Plan::edit(path, |plan| {
+        plan.add_change(FederationChange::ReassignCosigners)?;
+        key.as_ref().map_or(Ok(()), |key| plan.sign_versions(key))
+    })?;
+    if plan.planned_versions.is_empty() {
+        eprintln!("No group needs another version.");
+    } else if key.is_some() {
+        return publish::publish_plan(plan, options).await;
+    }
+    Ok(plan)
 }
 
 fn read_descriptor(path: &Path) -> Result<HubDescriptor> {

@@ -124,6 +124,11 @@ impl Plan {
             FederationChange::SetLocation { hub, location } => {
                 self.base.set_founding_location(&hub, location)?
             }
+            FederationChange::SetArea { hubs, area } => {
+                self.base.set_area(&hubs, &area)?;
+                self.base.assign_founding_cosigners()
+            }
+            FederationChange::ReassignCosigners => self.base.assign_founding_cosigners(),
             FederationChange::SetMaintainers(maintainers) => self.base.maintainers = maintainers,
             _ => bail!(
                 "{} is not signed yet; create it again with the intended hubs",

@@ -96,7 +96,7 @@ fn earlier_file_keeps_its_signature_and_its_choice_of_cosigners() {
     let file = FederationFile::from_json(EARLIER_FILE).unwrap();
     assert!(!file.to_json().contains("area"));
     let mut reassigned = Federation::new(file.clone()).unwrap().file().clone();
-    reassigned.add_founding_hubs(Vec::new());
+    reassigned.assign_founding_cosigners();
     assert_eq!(reassigned.hubs, file.hubs);
 }
 
