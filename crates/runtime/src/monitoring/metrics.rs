@@ -1,5 +1,7 @@
 //! The response to one scrape of `/metrics`.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet, text};
@@ -10,7 +12,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use zoweave_protocol::Timestamp;
 
-use super::{DiskSpace, DriverStatistics, LatencyHistogram};
+use super::{DiskSpace, DriverStatistics, LatencyHistogram, RECEIVED_FRAME_COUNT, SYNC_COUNT};
 use crate::alerts::AlertStatistics;
 use crate::config::CommonConfig;
 
@@ -28,6 +30,9 @@ impl Metrics {
         let mut metrics = Self::measure_process(config);
         metrics.add_histogram("commit", "Time to make a commit durable", driver.commit_latency);
         metrics.add_histogram("step", "Time of one state machine step", driver.step_duration);
+        metrics.add_counter("syncs", "Syncs of store files", SYNC_COUNT.load(Relaxed));
+        let frame_count = RECEIVED_FRAME_COUNT.load(Relaxed);
+        metrics.add_counter("received_frames", "Frames received on all links", frame_count);
         let raised = alerts.raised_counts.iter().map(|(kind, count)| (kind.as_str(), *count));
         metrics.add_counters("alerts", "Alerts raised", "kind", raised);
         metrics.add_gauges(

@@ -9,12 +9,18 @@ mod webhook;
 
 use std::io;
 use std::path::Path;
+use std::sync::atomic::AtomicU64;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::histogram::LatencyHistogram;
 pub use self::metrics::Metrics;
 pub use self::webhook::{Webhook, WebhookUrl};
+
+/// The frames that all links of this process have received.
+pub(crate) static RECEIVED_FRAME_COUNT: AtomicU64 = AtomicU64::new(0);
+/// The syncs of this process's store files.
+pub(crate) static SYNC_COUNT: AtomicU64 = AtomicU64::new(0);
 
 /// What the driver measures around its machine.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]

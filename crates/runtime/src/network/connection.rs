@@ -5,6 +5,7 @@
 
 use std::cell::RefCell;
 use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ use super::queue::{EventQueue, LinkEvent, LinkEventKind, SharedLink};
 use super::tunnel::{Forwarding, splice_sockets};
 use super::{MAX_UNAUTHENTICATED_FRAME_BYTES, tls};
 use crate::LinkId;
+use crate::monitoring::RECEIVED_FRAME_COUNT;
 
 /// The keepalives of this many links take under a millisecond.
 const KEEPALIVE_GROUP_SIZE: u64 = 32;
@@ -298,6 +300,7 @@ impl Connection {
             };
             let length = plaintext.len();
             while let Some(bytes) = self.reassembler.read_frame(&mut plaintext)?.map(Into::into) {
+                RECEIVED_FRAME_COUNT.fetch_add(1, Ordering::Relaxed);
                 if let Some(frame) = Frame::decode(&bytes)? {
                     self.sink.push(frame.lane(), LinkEventKind::Frame(frame), bytes.len());
                 }

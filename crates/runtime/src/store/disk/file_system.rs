@@ -5,9 +5,11 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
 
 use crate::files;
 use crate::monitoring::DiskSpace;
+use crate::monitoring::SYNC_COUNT;
 
 /// One directory. A change of its names is durable only after [`FileSystem::sync_names`].
 pub trait FileSystem: Debug + Send + Sync {
@@ -111,6 +113,7 @@ impl StoreFile for File {
     }
 
     fn sync(&self) -> io::Result<()> {
+        SYNC_COUNT.fetch_add(1, Ordering::Relaxed);
         self.sync_data()
     }
 
