@@ -32,7 +32,7 @@ pub async fn measure_hub_outage(
     for traffic in ["to-hub", "from-hub"] {
         results.add_comparison(
             &format!("{name}: `{traffic}`, `latency_ms.max`"),
-            read_percentile(report.traffic[traffic].latency_ms.max),
+            read_percentile(report.traffic[traffic].waits.latency_ms.max),
             "NATS with three replicas",
             nats_wait_ms,
         );
@@ -47,7 +47,7 @@ pub async fn measure_broken_paths(binary: &Path, results: &mut Results) -> Resul
     scenario.remove("event");
     let fault_free = run_scenario(binary, &scenario).await?;
     let [maximum, fault_free_maximum] = [&report, &fault_free]
-        .map(|report| read_percentile(report.traffic["across"].latency_ms.max));
+        .map(|report| read_percentile(report.traffic["across"].waits.latency_ms.max));
     let name = "Broken paths: `across`, `latency_ms.max`";
     results.add_comparison(name, maximum, "without faults", fault_free_maximum);
     add_failure_counts(results, "Broken paths", &report);

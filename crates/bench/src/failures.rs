@@ -199,7 +199,7 @@ pub async fn compare_unaffected_traffic(
     remove_traffic(&mut scenario, "from-stolen-copy")?;
     let fault_free = run_scenario(binary, &scenario).await?;
     let [p99, fault_free_p99] = [report, &fault_free]
-        .map(|report| read_percentile(report.traffic["control"].latency_ms.p99));
+        .map(|report| read_percentile(report.traffic["control"].waits.latency_ms.p99));
     results.add_comparison(
         &format!("{name}: unaffected traffic, `latency_ms.p99`"),
         p99,

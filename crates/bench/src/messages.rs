@@ -118,8 +118,8 @@ async fn run_trial(binary: &Path, rate: f64) -> Result<Trial> {
     Ok(Trial {
         rate,
         is_all_delivered: traffic.delivered == traffic.scheduled,
-        p50_ms: read_percentile(traffic.handler_latency_ms.p50),
-        p99_ms: read_percentile(traffic.handler_latency_ms.p99),
+        p50_ms: read_percentile(traffic.waits.handler_latency_ms.p50),
+        p99_ms: read_percentile(traffic.waits.handler_latency_ms.p99),
         server_cpu_us_per_message: compute_cpu_us("hub"),
         node_cpu_us_per_message: compute_cpu_us("node"),
         generator_core_count: report.resources["lab"].cpu_seconds / TRIAL_DURATION.as_secs_f64(),

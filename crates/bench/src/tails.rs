@@ -54,8 +54,8 @@ fn list_scenarios() -> Result<Vec<(String, Table)>> {
 
 fn list_figures(report: &Report) -> impl Iterator<Item = (String, f64)> {
     let percentiles = [
-        ("other traffic", &report.traffic["control"].latency_ms),
-        ("traffic to hub 7", &report.traffic["affected"].latency_ms),
+        ("other traffic", &report.traffic["control"].waits.latency_ms),
+        ("traffic to hub 7", &report.traffic["affected"].waits.latency_ms),
         ("rotations", &report.rotation_ms),
     ];
     percentiles.into_iter().flat_map(|(subject, &Percentiles { p99, max, .. })| {

@@ -38,6 +38,9 @@ enum Command {
 #[derive(clap::Args)]
 struct RunArguments {
     scenario: PathBuf,
+    /// Use the [network] table of this file, such as another scenario
+    #[arg(long, value_name = "FILE")]
+    network: Option<PathBuf>,
     /// Keep the history in this file
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
@@ -50,7 +53,7 @@ struct RunArguments {
     #[command(flatten)]
     output: OutputArguments,
     #[command(flatten)]
-    network: HostArguments,
+    host_arguments: HostArguments,
     /// This host's position in --hosts
     #[arg(long, requires_all = ["hosts", "start_time", "history", "directory"], help_heading = MULTI_HOST_HEADING)]
     #[arg(conflicts_with_all = ["report", "html"])]
@@ -76,7 +79,7 @@ struct CheckArguments {
     #[command(flatten)]
     output: OutputArguments,
     #[command(flatten)]
-    network: HostArguments,
+    host_arguments: HostArguments,
     /// Check only this host's agents, together with the other --hosts, and write the result here
     #[arg(long, value_name = "FILE", requires = "hosts", help_heading = MULTI_HOST_HEADING)]
     #[arg(conflicts_with_all = ["report", "html"])]
@@ -128,13 +131,13 @@ fn main() -> ExitCode {
 }
 
 fn run_scenario(arguments: RunArguments) -> Result<bool> {
-    let HostArguments { hosts, base_port } = arguments.network;
+    let HostArguments { hosts, base_port } = arguments.host_arguments;
     ensure!(hosts.is_empty() == arguments.host_index.is_none(), "--hosts needs --host-index");
     let placement =
         Placement { host_count: hosts.len().max(1) as u32, nodes: arguments.node_placement };
     let create_hosts = |index| Hosts::new(hosts, index, base_port)?.with_regions(arguments.regions);
     let hosts = arguments.host_index.map(create_hosts).transpose()?;
-    let plan = Arc::new(load_plan(&arguments.scenario, placement)?);
+    let plan = Arc::new(load_plan(&arguments.scenario, arguments.network.as_deref(), placement)?);
     let binary = arguments.binary.map_or_else(find_binary, Ok)?;
     let workspace = Arc::new(Workspace::new(&binary, arguments.directory.as_deref())?);
     let history_path =
@@ -170,9 +173,13 @@ fn run_scenario(arguments: RunArguments) -> Result<bool> {
     )
 }
 
-fn load_plan(path: &Path, placement: Placement) -> Result<Plan> {
-    let text =
-        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+fn load_plan(path: &Path, network_path: Option<&Path>, placement: Placement) -> Result<Plan> {
+    let mut text = read_text(path)?;
+    if let Some(network_path) = network_path {
+        text = replace_network(&text, &read_text(network_path)?).with_context(|| {
+            format!("cannot add the [network] of {} to {}", network_path.display(), path.display())
+        })?;
+    }
     let plan = Scenario::parse(&text).and_then(|scenario| {
         // A misspelled metric should fail now, not after the run.
         Report::new(&scenario, &Summary::default())?;
@@ -186,6 +193,14 @@ fn load_plan(path: &Path, placement: Placement) -> Result<Plan> {
     plan.with_context(|| format!("invalid scenario {}", path.display()))
 }
 
+/// Returns a scenario's text with the `[network]` table of `source`.
+fn replace_network(scenario: &str, source: &str) -> Result<String> {
+    let mut scenario: toml::Table = scenario.parse()?;
+    let network = source.parse::<toml::Table>()?.remove("network");
+    scenario.insert("network".to_owned(), network.context("the file has no such table")?);
+    Ok(scenario.to_string())
+}
+
 fn check_histories(arguments: CheckArguments) -> Result<bool> {
     let mut history = read_histories(&arguments.histories)?;
     let plan = history.build_plan()?;
@@ -195,7 +210,7 @@ fn check_histories(arguments: CheckArguments) -> Result<bool> {
             .with_context(|| format!("invalid faults file {}", path.display()))?,
         None => ExternalFaults::default(),
     };
-    let HostArguments { hosts, base_port } = arguments.network;
+    let HostArguments { hosts, base_port } = arguments.host_arguments;
     let Some(summary_path) = arguments.summary else {
         ensure!(hosts.is_empty(), "--hosts needs --summary");
         return write_report(&check_history(&history, &plan, &faults, None)?, &arguments.output);

@@ -139,7 +139,7 @@ async fn run_at_rate(binary: &Path, scenario: &Table, rate: f64) -> Result<Repor
 async fn measure_latency_ms(binary: &Path, scenario: &Table) -> Result<f64> {
     let Report { traffic, .. } = run_to_completion(binary, scenario).await?;
     let observed = traffic.get("control").or(traffic.values().next());
-    Ok(read_percentile(observed.and_then(|traffic| traffic.latency_ms.p99)))
+    Ok(read_percentile(observed.and_then(|traffic| traffic.waits.latency_ms.p99)))
 }
 
 async fn run_to_completion(binary: &Path, scenario: &Table) -> Result<Report> {

@@ -12,6 +12,7 @@ mod external;
 mod faults;
 mod index;
 mod notices;
+mod phase_metrics;
 mod recovery_metrics;
 mod restores;
 mod revocation_metrics;
@@ -70,6 +71,7 @@ pub fn check_history(
     checker.check_duplicity();
     checker.check_alerts();
     checker.measure_traffic();
+    checker.measure_phases(plan);
     checker.measure_recovery();
     checker.measure_revocation();
     checker.summarize_run();

@@ -34,10 +34,6 @@ impl Checker<'_> {
             };
             let latency = result.as_ref().ok().map(|delivered| delivered - scheduled);
             totals.submit_delay.add_value(Some(called - scheduled));
-            totals
-                .handler_latency
-                .add_value(records.handlers.first().map(|handler| handler.time - scheduled));
-            totals.latency.add_value(latency);
             totals.accepted_latency.add_value(result.as_ref().ok().map(|time| time - called));
             let timeline =
                 totals.latency_timeline.entry(scheduled / interval * interval).or_default();

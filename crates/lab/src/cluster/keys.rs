@@ -9,7 +9,7 @@ use std::sync::RwLock;
 use anyhow::Result;
 use rayon::prelude::*;
 use zoweave_client::types::{Address, AgentInfo};
-use zoweave_protocol::federation::FederationFile;
+use zoweave_protocol::federation::{FederationFile, HubLocation};
 use zoweave_protocol::{
     AgentId, Federation, HubDescriptor, HubId, Invitation, InvitationId, Name, RotationSecret,
     SigningKey, Timestamp,
@@ -17,7 +17,7 @@ use zoweave_protocol::{
 
 use crate::hosts::Hosts;
 use crate::plan::random::derive_bytes;
-use crate::plan::{ProcessKey, Topology};
+use crate::plan::{Plan, ProcessKey, Topology};
 
 const AGENT_NAME_PREFIX: &str = "agent-";
 
@@ -46,16 +46,17 @@ pub fn parse_agent_name(name: &Name) -> Option<u32> {
 impl Keys {
     pub fn new(
         seed: u64,
-        topology: &Topology,
+        plan: &Plan,
         hub_addresses: Vec<String>,
         hosts: Option<&Hosts>,
     ) -> Result<Self> {
+        let topology = &plan.topology;
         let descriptors = (0..).zip(hub_addresses).map(|(hub, address)| HubDescriptor {
             name: ProcessKey::Hub(hub).to_string(),
             id: derive_hub_key(seed, hub).public_key().into(),
             operator: format!("operator-{}", hub % topology.operator_count),
             address,
-            location: hosts.map(|hosts| hosts.get_hub_location(hub)).unwrap_or_default(),
+            location: build_location(plan, hosts, hub),
         });
         let maintainer_key = SigningKey::from_seed(derive_bytes(seed, "maintainer"));
         let file =
@@ -140,6 +141,16 @@ pub fn derive_agent_ids(seed: u64, topology: &Topology, node: u32) -> Vec<(u32, 
     let home_hub = derive_hub_key(seed, layout.hub).public_key().into();
     let agents = layout.agents.clone().into_par_iter();
     agents.map(|agent| (agent, derive_agent_id(seed, node, home_hub, agent))).collect()
+}
+
+/// The failure domain keeps its default, which is the hub's host.
+fn build_location(plan: &Plan, hosts: Option<&Hosts>, hub: u32) -> HubLocation {
+    let area = plan.find_area(hub);
+    HubLocation {
+        region: hosts.and_then(|hosts| hosts.find_region(hub)).or(area).map(str::to_owned),
+        area: area.filter(|_| plan.scenario.areas.has_area_hints).map(str::to_owned),
+        failure_domain: None,
+    }
 }
 
 fn derive_agent_id(seed: u64, node: u32, home_hub: HubId, agent: u32) -> AgentId {

@@ -9,6 +9,8 @@ mod network;
 mod process;
 mod proxy;
 mod resources;
+mod timer;
+mod usage;
 mod workspace;
 
 use std::collections::BTreeMap;
@@ -26,6 +28,7 @@ pub use self::keys::{
 pub use self::network::Network;
 pub use self::process::{Process, ProcessState};
 pub use self::resources::{ResourceSampler, read_cpu_ticks, read_proportional_set_size};
+pub use self::usage::UsageSampler;
 pub use self::workspace::{Workspace, find_binary, find_binary_beside};
 use crate::history::Recorder;
 use crate::hosts::Hosts;
@@ -55,7 +58,7 @@ impl Cluster {
         };
         let (listen_addresses, dial_addresses): (Vec<SocketAddr>, Vec<String>) =
             (0..plan.topology.hub_count).map(choose_addresses).collect::<Result<_>>()?;
-        let keys = Keys::new(key_seed, &plan.topology, dial_addresses, hosts)?;
+        let keys = Keys::new(key_seed, plan, dial_addresses, hosts)?;
         std::fs::write(
             workspace.directory.join(FEDERATION_FILE),
             keys.federation.file().to_json(),

@@ -1,5 +1,5 @@
-//! Puts a proxy on each link that a fault of the plan touches, and applies those faults.
-//! All other links are direct.
+//! Puts a proxy on each link that `[network]` delays or a fault of the plan touches, and applies
+//! those faults. All other links are direct.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,23 +31,26 @@ impl Network {
         host: u32,
         addresses: &mut LoopbackAddresses,
     ) -> Result<Self> {
+        let faulty_links = (plan.steps.iter().flat_map(|step| list_directions(plan, keys, step)))
+            .flat_map(|(source, destination)| [(source, destination), (destination, source)])
+            .filter_map(|(client, server)| match server {
+                ProcessKey::Hub(hub) => Some((client, hub)),
+                ProcessKey::Node(_) => None,
+            });
         let mut proxies = BTreeMap::new();
-        for (source, destination) in
-            plan.steps.iter().flat_map(|step| list_directions(plan, keys, step))
-        {
-            for (client, server) in [(source, destination), (destination, source)] {
-                if let ProcessKey::Hub(hub) = server
-                    && plan.topology.get_host(client) == host
-                    && let Entry::Vacant(entry) = proxies.entry((client, hub))
-                {
-                    let listener = addresses.bind_listener()?;
-                    let address = listener.local_addr()?;
-                    let server_address = keys.federation.hubs()[hub as usize].address.clone();
-                    entry.insert(Proxy {
-                        address,
-                        conditions: start_proxy(listener, server_address)?,
-                    });
-                }
+        for (client, hub) in faulty_links.chain(list_delayed_links(plan, keys, host)) {
+            if plan.topology.get_host(client) == host
+                && let Entry::Vacant(entry) = proxies.entry((client, hub))
+            {
+                let listener = addresses.bind_listener()?;
+                let address = listener.local_addr()?;
+                let server_address = keys.federation.hubs()[hub as usize].address.clone();
+                let conditions = start_proxy(listener, server_address)?;
+                let delay = plan.get_added_round_trip(client, hub) / 2;
+                conditions.send_modify(|link| {
+                    (link.to_server.delay, link.to_client.delay) = (delay, delay)
+                });
+                entry.insert(Proxy { address, conditions });
             }
         }
         Ok(Self { proxies })
@@ -93,6 +96,19 @@ impl Network {
             }
         }
     }
+}
+
+/// Lists the client and the hub of each link to which `[network]` adds a delay.
+fn list_delayed_links(plan: &Plan, keys: &Keys, host: u32) -> Vec<(ProcessKey, u32)> {
+    let list_links = |client| {
+        let hubs = match client {
+            ProcessKey::Hub(_) => (0..plan.topology.hub_count).collect(),
+            ProcessKey::Node(node) => list_dialed_hubs(plan, keys, node),
+        };
+        hubs.into_iter().map(move |hub| (client, hub))
+    };
+    let links = plan.topology.list_processes(host).flat_map(list_links);
+    links.filter(|&(client, hub)| !plan.get_added_round_trip(client, hub).is_zero()).collect()
 }
 
 /// Returns the source and destination of the bytes that the step cuts, delays or limits.

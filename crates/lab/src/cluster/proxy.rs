@@ -4,13 +4,14 @@
 //! must notice it through their own timeouts. If they do not, the bytes arrive after the heal, like
 //! retransmissions.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::io::AsyncWriteExt;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
-use tokio::time::Instant;
+
+use super::timer::sleep_until;
 
 const MAX_CHUNK_BYTES: usize = 64 << 10;
 /// With a bandwidth limit a chunk takes at most this long, so that bytes arrive evenly.
@@ -75,7 +76,7 @@ async fn forward_connection(
     // A TCP handshake needs both directions.
     let is_open = |link: &LinkConditions| link.to_server.cut_count + link.to_client.cut_count == 0;
     let link = *tokio::time::timeout(CONNECT_TIMEOUT, conditions.wait_for(is_open)).await??;
-    sleep_unless_due(Instant::now() + link.to_server.delay + link.to_client.delay).await;
+    sleep_until(Instant::now() + link.to_server.delay + link.to_client.delay).await;
     let server = TcpStream::connect(server_address).await?;
     client.set_nodelay(true)?;
     server.set_nodelay(true)?;
@@ -107,7 +108,7 @@ async fn forward_bytes(
             // The allowance makes up for timers that fire late.
             transmitted_at = transmitted_at.max(Instant::now() - MAX_CHUNK_DURATION)
                 + Duration::from_secs_f64(chunk.len() as f64 * seconds_per_byte);
-            sleep_unless_due(transmitted_at).await;
+            sleep_until(transmitted_at).await;
             let is_last = chunk.is_empty();
             let Condition { delay, jitter, .. } = get_condition(&read_conditions.borrow());
             let due = Instant::now() + delay + jitter.mul_f64(rand::random());
@@ -118,7 +119,7 @@ async fn forward_bytes(
     };
     let write_chunks = async move {
         while let Some((due, chunk)) = receiver.recv().await {
-            sleep_unless_due(due).await;
+            sleep_until(due).await;
             let is_open =
                 conditions.wait_for(|link| get_condition(link).cut_count == 0).await.is_ok();
             if !is_open || writer.write_all(&chunk).await.is_err() {
@@ -140,13 +141,6 @@ async fn read_chunk(reader: &OwnedReadHalf, max_bytes: usize) -> Vec<u8> {
         }
     }
     Vec::new()
-}
-
-/// A timer would round an undelayed chunk up to the next millisecond.
-async fn sleep_unless_due(due: Instant) {
-    if due > Instant::now() {
-        tokio::time::sleep_until(due).await;
-    }
 }
 
 #[cfg(test)]

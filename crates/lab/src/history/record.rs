@@ -2,6 +2,7 @@
 //!
 //! Hubs, nodes and agents are named by their indexes in the scenario's topology.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -75,6 +76,7 @@ define_records!(
     StaleRound,
     Move,
     Resources,
+    Usage,
     LabError
 );
 
@@ -426,6 +428,48 @@ pub struct Resources {
     pub memory_bytes: u64,
     pub disk_bytes: u64,
     pub file_descriptor_count: u64,
+}
+
+/// What one host's machine, or all its processes of one kind, did during one phase.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    pub time: Time,
+    pub since: Time,
+    /// `machine`, `hub`, `node` or `lab`.
+    pub kind: String,
+    pub counts: Counts,
+}
+
+pub type Counts = BTreeMap<Counter, u64>;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Counter {
+    ComputingTicks,
+    KernelTicks,
+    DiskWaitTicks,
+    StolenTicks,
+    IdleTicks,
+    Flushes,
+    Packets,
+    CpuMicroseconds,
+    Syncs,
+    /// The syncs whose duration was measured.
+    Commits,
+    CommitMicroseconds,
+    Frames,
+    Wakeups,
+}
+
+impl Counter {
+    /// Together, these cover all the time of a machine's cores.
+    pub const TICKS: [Self; 5] = [
+        Self::ComputingTicks,
+        Self::KernelTicks,
+        Self::DiskWaitTicks,
+        Self::StolenTicks,
+        Self::IdleTicks,
+    ];
 }
 
 /// The lab could not carry out a part of the scenario.

@@ -1,7 +1,7 @@
 //! Redistributes the histories so that each host can check its own agents.
 //!
 //! A host keeps its whole history, and fetches from every other host the records whose subject is
-//! one of its agents, and all faults and recoveries. Each message is then checked on its sender's host.
+//! one of its agents, and all faults, moves and recoveries. Each message is then checked on its sender's host.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -112,6 +112,7 @@ impl Shares {
                     | Record::End(_)
                     | Record::Process(_)
                     | Record::Partition(_)
+                    | Record::Move(_)
                     | Record::Recovery(_),
                     _,
                 ) => &mut shares.for_all_hosts,

@@ -10,7 +10,6 @@ mod service;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, Result, ensure};
-use zoweave_protocol::federation::HubLocation;
 
 #[derive(Debug, Clone)]
 pub struct Hosts {
@@ -42,10 +41,8 @@ impl Hosts {
         Ok(Self { regions, ..self })
     }
 
-    /// The failure domain keeps its default, which is the hub's host.
-    pub fn get_hub_location(&self, hub: u32) -> HubLocation {
-        let region = self.regions.iter().cycle().nth((hub % self.count()) as usize).cloned();
-        HubLocation { region, ..HubLocation::default() }
+    pub fn find_region(&self, hub: u32) -> Option<&str> {
+        self.regions.iter().cycle().nth((hub % self.count()) as usize).map(String::as_str)
     }
 
     pub fn count(&self) -> u32 {

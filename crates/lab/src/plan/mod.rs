@@ -1,6 +1,8 @@
 //! Expands a scenario into concrete targets and times. The plan is a pure function of the scenario,
 //! so every host of a run computes the same one without communication.
 
+mod areas;
+mod phases;
 pub mod random;
 mod selection;
 mod topology;
@@ -14,6 +16,7 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Zipf;
 
+pub use self::phases::{Phase, find_phase, list_phases};
 use self::random::{PlanRng, Ranking, derive_rng};
 use self::selection::{Resolver, SelectorUse};
 pub use self::topology::{NodeLayout, NodePlacement, Placement, ProcessKey, Topology};

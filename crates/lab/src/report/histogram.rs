@@ -47,23 +47,23 @@ impl Histogram {
     }
 
     pub fn compute_percentiles(&self) -> Percentiles {
-        let count = self.counts.values().sum::<u64>() + self.infinite_count;
-        let find_percentile = |percent: u64| {
-            let rank = (count * percent).div_ceil(100);
-            let mut cumulative_count = 0;
-            let (&value, _) =
-                std::iter::once((&0, &0)).chain(&self.counts).find(|&(_, count)| {
-                    cumulative_count += count;
-                    cumulative_count >= rank
-                })?;
-            Some(value as f64 / MILLISECOND as f64)
-        };
-        Percentiles {
-            count,
-            p50: find_percentile(50),
-            p99: find_percentile(99),
-            max: find_percentile(100),
-        }
+        let [p50, p99, max] = [50, 99, 100].map(|percent| self.find_percentile(percent));
+        Percentiles { count: self.count_values(), p50, p99, max }
+    }
+
+    /// Returns milliseconds. `None` is infinite.
+    pub fn find_percentile(&self, percent: u64) -> Option<f64> {
+        let rank = (self.count_values() * percent).div_ceil(100);
+        let mut cumulative_count = 0;
+        let (&value, _) = std::iter::once((&0, &0)).chain(&self.counts).find(|&(_, count)| {
+            cumulative_count += count;
+            cumulative_count >= rank
+        })?;
+        Some(value as f64 / MILLISECOND as f64)
+    }
+
+    fn count_values(&self) -> u64 {
+        self.counts.values().sum::<u64>() + self.infinite_count
     }
 }
 

@@ -2,20 +2,27 @@
 
 mod histogram;
 mod html;
+mod phase_tables;
+mod phases;
 mod summary;
 mod text;
 
 use std::collections::BTreeMap;
 
+use indexmap::IndexMap;
 use serde::Serialize;
 use serde_json::Value;
 
 pub use self::histogram::{Histogram, Percentiles};
 pub use self::html::render_html;
+pub use self::phases::{HubWaits, LongestWait, PhaseReport, compute_limits};
+use self::phases::{PhaseSummary, WaitReport, describe_limit};
+pub(crate) use self::summary::Merge;
 pub use self::summary::{
     Category, Finding, Impersonation, ResourceTotals, Summary, TrafficSummary,
 };
 use crate::history::{MILLISECOND, SECOND, Time, convert_to_time};
+use crate::plan::{Phase, list_phases};
 use crate::scenario::{Scenario, ScenarioError, Traffic};
 
 const PROMISES: [Category; 5] =
@@ -23,7 +30,7 @@ const PROMISES: [Category; 5] =
 const ALERT_NAMES: [&str; 6] =
     ["duplicity", "clone", "rollback", "restored", "unconfirmed", "unverifiable"];
 
-/// docs/lab.md describes each field.
+/// docs/lab-report.md describes each field.
 #[derive(Debug, Serialize)]
 pub struct Report {
     pub name: String,
@@ -39,6 +46,9 @@ pub struct Report {
     pub alerts: BTreeMap<&'static str, u64>,
     pub exemptions: BTreeMap<String, u64>,
     pub traffic: BTreeMap<String, TrafficReport>,
+    /// In the order of time.
+    pub phases: IndexMap<String, PhaseReport>,
+    pub limit_method: String,
     pub recovery_ms: Percentiles,
     pub notice_recovery_ms: Percentiles,
     pub mailbox_recovery_ms: Percentiles,
@@ -59,8 +69,8 @@ pub struct TrafficReport {
     pub failed: BTreeMap<String, u64>,
     pub delivered_fraction: f64,
     pub delivered_per_second: f64,
-    pub latency_ms: Percentiles,
-    pub handler_latency_ms: Percentiles,
+    #[serde(flatten)]
+    pub waits: WaitReport,
     pub submit_delay_ms: Percentiles,
     pub accepted_latency_ms: Percentiles,
     pub tasks: TaskReport,
@@ -89,7 +99,14 @@ impl Report {
         let no_traffic = TrafficSummary::default();
         let build_traffic = |(index, traffic): (usize, &Traffic)| {
             let totals = summary.traffic.get(&index).unwrap_or(&no_traffic);
-            (traffic.name.clone(), TrafficReport::new(traffic, totals))
+            let phases = summary.phases.values().filter_map(|phase| phase.traffic.get(&index));
+            let waits = WaitReport::new(&Merge::merge_all(phases.cloned()));
+            (traffic.name.clone(), TrafficReport::new(traffic, totals, waits))
+        };
+        let empty_phase = PhaseSummary::default();
+        let build_phase = |(index, phase): (usize, &Phase)| {
+            let totals = summary.phases.get(&index).unwrap_or(&empty_phase);
+            (phase.name.clone(), PhaseReport::new(scenario, summary.host_count, phase, totals))
         };
         let mut report = Self {
             name: scenario.name.clone(),
@@ -107,6 +124,8 @@ impl Report {
                 .into(),
             exemptions: summary.exemptions.clone(),
             traffic: scenario.traffic.iter().enumerate().map(build_traffic).collect(),
+            phases: list_phases(scenario).iter().enumerate().map(build_phase).collect(),
+            limit_method: describe_limit(scenario),
             recovery_ms: summary.recovery.compute_percentiles(),
             notice_recovery_ms: summary.notice_recovery.compute_percentiles(),
             mailbox_recovery_ms: summary.build_mailbox_histogram().compute_percentiles(),
@@ -132,7 +151,7 @@ impl Report {
 }
 
 impl TrafficReport {
-    fn new(traffic: &Traffic, totals: &TrafficSummary) -> Self {
+    fn new(traffic: &Traffic, totals: &TrafficSummary, waits: WaitReport) -> Self {
         let TrafficSummary { scheduled, refused, delivered, .. } = *totals;
         let elapsed = (totals.last_delivery.0 - convert_to_time(traffic.start)).max(1);
         Self {
@@ -146,8 +165,7 @@ impl TrafficReport {
                 sent_count => delivered as f64 / sent_count as f64,
             },
             delivered_per_second: delivered as f64 * SECOND as f64 / elapsed as f64,
-            latency_ms: totals.latency.compute_percentiles(),
-            handler_latency_ms: totals.handler_latency.compute_percentiles(),
+            waits,
             submit_delay_ms: totals.submit_delay.compute_percentiles(),
             accepted_latency_ms: totals.accepted_latency.compute_percentiles(),
             tasks: TaskReport {

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::Histogram;
+use super::phases::PhaseSummary;
 use crate::history::{Marker, Time};
 
 /// Keeps the report readable, and a summary small, when one fault causes thousands of findings.
@@ -56,6 +57,8 @@ pub struct Summary {
     /// Failures of messages and tasks, by the fault that explains them.
     pub exemptions: BTreeMap<String, u64>,
     pub traffic: BTreeMap<usize, TrafficSummary>,
+    /// By the phase's index.
+    pub phases: BTreeMap<usize, PhaseSummary>,
     pub recovery: Histogram,
     pub notice_recovery: Histogram,
     /// By node, then by the time of its start after a restore.
@@ -77,8 +80,6 @@ pub struct TrafficSummary {
     pub delivered: u64,
     pub failed: BTreeMap<String, u64>,
     pub last_delivery: Latest,
-    pub latency: Histogram,
-    pub handler_latency: Histogram,
     pub submit_delay: Histogram,
     pub accepted_latency: Histogram,
     pub completed_tasks: u64,
@@ -175,7 +176,7 @@ impl Summary {
         }
         merge_fields!(self, other: checked, unchecked_message_count, alerts, traffic, recovery,
             notice_recovery, mailboxes, revocation, rotation, impersonation, resources,
-            alert_timeline, exemptions);
+            alert_timeline, exemptions, phases);
         Ok(())
     }
 
@@ -193,8 +194,14 @@ impl Summary {
     }
 }
 
-pub(super) trait Merge {
+pub(crate) trait Merge: Default {
     fn merge_from(&mut self, other: Self);
+
+    fn merge_all(values: impl Iterator<Item = Self>) -> Self {
+        let mut merged = Self::default();
+        values.for_each(|value| merged.merge_from(value));
+        merged
+    }
 }
 
 macro_rules! merge_fields {
@@ -202,12 +209,12 @@ macro_rules! merge_fields {
         $($target.$field.merge_from($source.$field);)*
     };
 }
-use merge_fields;
+pub(super) use merge_fields;
 
 impl Merge for TrafficSummary {
     fn merge_from(&mut self, other: Self) {
-        merge_fields!(self, other: scheduled, refused, delivered, failed, last_delivery, latency,
-            handler_latency, submit_delay, completed_tasks, failed_tasks, latency_timeline,
+        merge_fields!(self, other: scheduled, refused, delivered, failed, last_delivery,
+            submit_delay, completed_tasks, failed_tasks, latency_timeline,
             delivery_timeline, backpressure_refusals, accepted_latency);
     }
 }
@@ -249,7 +256,7 @@ impl Merge for f64 {
     }
 }
 
-impl<K: Ord, V: Merge + Default> Merge for BTreeMap<K, V> {
+impl<K: Ord, V: Merge> Merge for BTreeMap<K, V> {
     fn merge_from(&mut self, other: Self) {
         for (key, value) in other {
             self.entry(key).or_default().merge_from(value);

@@ -16,6 +16,7 @@ pub(super) type Table = Vec<Vec<String>>;
 macro_rules! build_row {
     ($($cell:expr),* $(,)?) => { vec![$($cell.to_string()),*] };
 }
+pub(super) use build_row;
 
 impl Report {
     /// Returns the tables that have a data row.
@@ -29,9 +30,9 @@ impl Report {
             self.build_exemption_table(),
             self.build_forgery_table(),
             self.build_resource_table(),
-            self.build_expectation_table(),
         ];
-        tables.into_iter().filter(|table| table.len() > 1).collect()
+        let tables = tables.into_iter().chain(self.build_phase_tables());
+        tables.chain([self.build_expectation_table()]).filter(|table| table.len() > 1).collect()
     }
 
     fn build_promise_table(&self) -> Table {
@@ -97,8 +98,8 @@ impl Report {
         for (name, traffic) in &self.traffic {
             let name = name.escape_debug();
             add_duration(&format!("{name}: submit delay"), traffic.submit_delay_ms);
-            add_duration(&format!("{name}: handler latency"), traffic.handler_latency_ms);
-            add_duration(&format!("{name}: latency"), traffic.latency_ms);
+            add_duration(&format!("{name}: handler latency"), traffic.waits.handler_latency_ms);
+            add_duration(&format!("{name}: latency"), traffic.waits.latency_ms);
             if traffic.backpressure_refusals > 0 {
                 add_duration(&format!("{name}: accepted latency"), traffic.accepted_latency_ms);
             }
@@ -210,7 +211,7 @@ impl Display for Report {
             }
             writeln!(formatter)?;
         }
-        formatter.write_str(&self.format_verdict())
+        write!(formatter, "{}\n\n{}", self.limit_method, self.format_verdict())
     }
 }
 

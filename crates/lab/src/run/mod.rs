@@ -31,13 +31,13 @@ use self::progress::Phase;
 use self::resume::EarlierHistory;
 use self::setup::SETUP_TIME;
 use crate::application::{Application, Consumer};
-use crate::cluster::{Cluster, ResourceSampler, Workspace, derive_shared_key_seed};
+use crate::cluster::{Cluster, ResourceSampler, UsageSampler, Workspace, derive_shared_key_seed};
 use crate::history::{
     End, FORMAT_VERSION, Heartbeat, HistoryWriter, MILLISECOND, Record, Recorder, SECOND, Start,
-    Time, read_wall_clock,
+    Time, Usage, read_wall_clock,
 };
 use crate::hosts::Hosts;
-use crate::plan::{Plan, ProcessKey};
+use crate::plan::{Plan, ProcessKey, list_phases};
 use crate::scenario::Action;
 
 /// The time per node between the end of setup and time 0, in which the applications connect.
@@ -214,11 +214,13 @@ async fn drive_run(
     let generators = load::start_generators(&executor, start, earlier.list_submitted_messages());
     drop(earlier);
 
+    let usage_sampler = tokio::spawn(record_usage(context.clone()));
     context.recorder.sleep_until(0).await;
     let sampler = tokio::spawn(sample_resources(context.clone()));
     tokio::join!(executor.run_steps(start), show_progress(&context));
     generators.await?;
     sampler.await?;
+    usage_sampler.await?;
     drain::drain_run(&executor, is_run_drained).await;
 
     context.stop.cancel();
@@ -246,6 +248,22 @@ async fn sample_resources(context: Arc<Context>) {
         recorder.sleep_until(context.duration().min(recorder.now() + interval)).await;
         let sample = block_in_place(|| sampler.take_sample(cluster, recorder.now()));
         recorder.append_all(sample.map(Record::from).into());
+    }
+}
+
+/// Takes one sample at the end of each phase.
+async fn record_usage(context: Arc<Context>) {
+    let Context { plan, cluster, recorder, .. } = &*context;
+    let mut sampler = UsageSampler::default();
+    recorder.sleep_until(-MIN_CONNECT_TIME).await;
+    let resumed_at = recorder.now();
+    sampler.take_sample(cluster).await;
+    for phase in list_phases(&plan.scenario).into_iter().filter(|phase| phase.end > resumed_at) {
+        recorder.sleep_until(phase.end).await;
+        let (time, since) = (recorder.now(), phase.start.max(resumed_at));
+        for (kind, counts) in sampler.take_sample(cluster).await {
+            recorder.append(Usage { time, since, kind: kind.to_owned(), counts });
+        }
     }
 }
 

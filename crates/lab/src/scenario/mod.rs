@@ -1,6 +1,7 @@
 //! The scenario file: a federation, its traffic, its faults and the bounds on the report.
 
 mod event;
+mod network;
 mod selector;
 mod validation;
 
@@ -14,6 +15,7 @@ use zoweave_protocol::Settings;
 use zoweave_protocol::settings::{MAX_MESSAGE_TTL, SettingError, SettingOverrides};
 
 pub use self::event::{Action, Event};
+pub use self::network::Areas;
 pub use self::selector::{DistributionKind, HubSelector, Selector};
 
 #[derive(Debug, thiserror::Error)]
@@ -37,6 +39,8 @@ pub struct Scenario {
     #[serde(default, with = "humantime_serde")]
     drain_timeout: Option<Duration>,
     pub topology: TopologySection,
+    #[serde(default, rename = "network")]
+    pub areas: Areas,
     #[serde(default, rename = "settings")]
     setting_section: SettingSection,
     #[serde(default)]

@@ -54,6 +54,29 @@ fn file_with_crlf_and_byte_order_mark_runs_and_its_history_gives_the_same_report
 }
 
 #[test]
+fn network_of_another_file_delays_the_links_and_is_not_overhead() {
+    let scenario = write_temporary_file(&format!(
+        "{SCENARIO}senders = {{ hubs = [0] }}\nrecipients = {{ hubs = [1] }}"
+    ));
+    let network = write_temporary_file("[network]\nareas = ['a', 'B']\nround_trips.b-A = '200ms'");
+    let mut command = build_run_command(scenario.path());
+
+    let result = run_lab(command.arg("--network").arg(network.path()));
+
+    assert_eq!(result.exit_code, Some(0), "{}", result.output);
+    let phase = &result.report["phases"]["before"];
+    let get_median = |metric| phase[metric]["p50"].as_f64().unwrap();
+    assert!(get_median("latency_ms") >= 200.0, "{}", result.output);
+    assert!(get_median("overhead_ms") <= get_median("handler_latency_ms") - 90.0);
+    for kind in ["hub", "node"] {
+        for (name, value) in phase["per_message"][kind].as_object().unwrap() {
+            assert!(name == "cpu_ms" || value.as_f64() > Some(0.0), "{kind} {name} = {value}");
+        }
+    }
+    assert!(phase["machines"]["packets_per_message"].as_f64() > Some(1.0));
+}
+
+#[test]
 fn failed_expectation_exits_with_1() {
     let expectation = "[[expect]]\nmetric = 'traffic.a.b.delivered'\nmax = 0";
     let scenario = write_temporary_file(&format!("{SCENARIO}{expectation}"));
@@ -78,6 +101,8 @@ fn invalid_scenario_exits_with_2_and_names_the_cause() {
         (format!("{event} 'kill'\nhubs = [2]"), "names hub 2, but hubs = 2"),
         (format!("{event} 'kill'"), "hubs or nodes is required"),
         (format!("{event} 'restore'\nhubs = [0]\nlabel = 'x'"), "no earlier event backs up hub-0"),
+        ("[network]\nareas = ['a', 'b']".to_owned(), "round_trips has 0 keys for \"a-b\""),
+        ("[network]\nareas = ['a']\nround_trips.a-c = '1s'".to_owned(), "key \"a-c\" does not"),
         ("[[expect]]\nmetric = 'recovery.p99'\nmax = 1".to_owned(), "no number \"recovery.p99\""),
     ] {
         let scenario = write_temporary_file(&format!("{SCENARIO}{addition}"));

@@ -8,7 +8,7 @@ use serde_json::Value;
 use zoweave_lab::cluster::Keys;
 use zoweave_lab::history::{Clock, HistoryWriter, Record, Recorder, SECOND, read_wall_clock};
 use zoweave_lab::hosts::Hosts;
-use zoweave_lab::plan::{Placement, Topology};
+use zoweave_lab::plan::{Placement, Plan};
 use zoweave_lab::scenario::Scenario;
 use zoweave_protocol::Timestamp;
 
@@ -72,18 +72,35 @@ fn crash_of_nodes_together_with_their_hubs_is_no_restore() {
 #[test]
 fn regions_of_the_hosts_spread_each_group() {
     let scenario = Scenario::parse(&SCENARIO.replace("hubs = 6", "hubs = 18")).unwrap();
-    let topology = Topology::new(&scenario.topology, Placement::SINGLE_HOST);
+    let plan = Plan::new(scenario, Placement::SINGLE_HOST).unwrap();
     let names = Vec::from_iter((0..18).map(|host| format!("host-{host}")));
     let regions = Vec::from_iter((0..18).map(|host| format!("region-{}", host / 6)));
     let hosts = Hosts::new(names, 0, 7500).unwrap().with_regions(regions).unwrap();
     let addresses = (0..18).map(|hub| hosts.get_hub_addresses(hub).unwrap().1).collect();
-    let keys = Keys::new(1, &topology, addresses, Some(&hosts)).unwrap();
+    let keys = Keys::new(1, &plan, addresses, Some(&hosts)).unwrap();
     for home in 0..18 {
         let mut member_counts = [0; 3];
         for member in keys.list_cosigners(home).into_iter().chain([home]) {
             member_counts[member as usize / 6] += 1;
         }
         assert_eq!(member_counts, [2; 3], "group of hub {home}");
+    }
+}
+
+#[test]
+fn areas_hold_five_members_of_each_group_unless_their_hints_are_off() {
+    for (area_hints, expected_count) in [(true, 5), (false, 3)] {
+        let text = format!(
+            "{}network = {{ areas = ['a', 'b'], round_trips.a-b = '1ms', area_hints = {area_hints} }}",
+            SCENARIO.replace("hubs = 6", "hubs = 12")
+        );
+        let plan = Plan::new(Scenario::parse(&text).unwrap(), Placement::SINGLE_HOST).unwrap();
+        let addresses = (0..12).map(|hub| format!("127.0.0.1:{}", 7500 + hub)).collect();
+        let keys = Keys::new(1, &plan, addresses, None).unwrap();
+        for home in 0..12 {
+            let members = keys.list_cosigners(home).into_iter().chain([home]);
+            assert_eq!(members.filter(|member| member % 2 == home % 2).count(), expected_count);
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::Duration;
 
-use zoweave_lab::plan::{MessageStream, Placement, Plan, PlannedMessage, ProcessKey};
+use zoweave_lab::plan::{MessageStream, Placement, Plan, PlannedMessage, ProcessKey, list_phases};
 use zoweave_lab::report::{Report, Summary};
 use zoweave_lab::scenario::Scenario;
 
@@ -102,6 +102,42 @@ fn contacts_bound_each_senders_recipients() {
 fn exact_hub_sizes_leave_the_rest_to_the_zipf_distribution() {
     let plan = build_plan(1, "hub_size_exponent = 1.0\nhub_agents = { '3' = 70 }");
     assert_eq!([0, 1, 2, 3].map(|hub| plan.topology.find_hub_agents(hub).len()), [180, 90, 60, 70]);
+}
+
+#[test]
+fn areas_follow_the_hubs_on_one_host_and_the_hosts_on_several() {
+    let mut plan = build_plan(1, "[network]\nareas = ['a', 'b']\nround_trips.a-b = '8ms'");
+    let get_added_milliseconds = |plan: &Plan| {
+        let links = [(ProcessKey::Hub(0), 3), (ProcessKey::Node(0), 0), (ProcessKey::Node(0), 1)];
+        links.map(|(client, hub)| plan.get_added_round_trip(client, hub).as_millis())
+    };
+    let list_areas = |plan: &Plan| [0, 1, 2, 3].map(|hub| plan.find_area(hub).unwrap()).concat();
+    assert_eq!((list_areas(&plan).as_str(), get_added_milliseconds(&plan)), ("abab", [8, 0, 8]));
+
+    plan.topology.placement.host_count = 3;
+    assert_eq!((list_areas(&plan).as_str(), get_added_milliseconds(&plan)), ("abaa", [0; 3]));
+    assert_eq!([1, 3].map(|hub| plan.get_round_trip(0, hub).as_millis()), [8, 0]);
+}
+
+#[test]
+fn faults_divide_the_run_into_phases() {
+    let plan = build_plan(
+        1,
+        "[[event]]\nat = '5s'\naction = 'rotate'\n\
+         [[event]]\nat = '20s'\naction = 'kill'\nhubs = [0]\nrestart_after = '2s'\n\
+         [[event]]\nat = '50s'\naction = 'pause'\nhubs = [1]\nresume_after = '1s'\nevery = '2s'",
+    );
+    let phases = list_phases(&plan.scenario);
+    let seconds = phases.iter().map(|phase| (phase.name.as_str(), phase.end / 1_000_000));
+    let expected = [
+        ("before", 18),
+        ("kill-2-start", 21),
+        ("kill-2-end", 27),
+        ("kill-2-after", 48),
+        ("pause-3-start", 55),
+        ("pause-3-during", 100),
+    ];
+    assert_eq!(Vec::from_iter(seconds), expected);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //! Agent 0, on node 0 and hub 0, sends to agent 1, on node 1 and hub 1. Times are in seconds.
 
 mod metrics;
+mod phases;
 mod violations;
 
 use serde_json::{Value, json};
