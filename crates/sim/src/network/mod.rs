@@ -138,6 +138,8 @@ pub(crate) struct Network {
     next_keepalive: Instant,
     /// Bytes per second of each link, by sender and receiver.
     bandwidths: BTreeMap<(Host, Host), NonZeroU64>,
+    /// What distance adds to each one-way latency, by sender and receiver.
+    distance_delays: BTreeMap<(Host, Host), Duration>,
     /// By connection.
     tunnels: BTreeMap<u64, Tunnel>,
     path_faults: BTreeMap<(Host, Host), PathFault>,
@@ -213,6 +215,7 @@ impl Network {
         let hub = Host::Hub(hub.expect("a process dials only hubs of the federation"));
         let end = EndId(self.connection_count * 2);
         self.connection_count += 1;
+        let distance_delay = self.get_distance_delay(host, hub);
         for (id, host, state) in
             [(end, host, EndState::Open(link)), (end.peer(), hub, EndState::Unaccepted)]
         {
@@ -228,7 +231,7 @@ impl Network {
                     is_established: false,
                     is_reset: false,
                     liveness: Liveness::Active,
-                    round_trip: 2 * latency,
+                    round_trip: 2 * (latency + distance_delay),
                     interval_count: 0,
                     silent_interval_count: 0,
                     is_timed_out: false,
@@ -239,7 +242,8 @@ impl Network {
         }
         self.open_ends.insert((host, link), end);
         let packet = Packet::Open { peer_key: own_key, binding: end.compute_binding() };
-        self.enqueue_packet(end.peer(), packet, now + latency);
+        // TCP's handshake precedes that of TLS.
+        self.enqueue_packet(end.peer(), packet, now + latency + 2 * distance_delay);
         end
     }
 
@@ -356,6 +360,12 @@ impl Network {
             Some(bytes_per_second) => self.bandwidths.insert(path, bytes_per_second),
             None => self.bandwidths.remove(&path),
         };
+    }
+
+    pub fn add_round_trip(&mut self, first: Host, second: Host, round_trip: Duration) {
+        for path in [(first, second), (second, first)] {
+            *self.distance_delays.entry(path).or_default() += round_trip / 2;
+        }
     }
 
     pub fn set_filter(&mut self, key: FilterKey, filter: Option<FrameFilter>, now: Instant) {
@@ -520,8 +530,14 @@ impl Network {
         self.bandwidths.get(&(self.ends.get(&id.peer())?.host, self.ends[&id].host)).copied()
     }
 
+    fn get_distance_delay(&self, sender: Host, receiver: Host) -> Duration {
+        self.distance_delays.get(&(sender, receiver)).copied().unwrap_or_default()
+    }
+
     fn schedule_arrival(&mut self, id: EndId, packet: Packet, arrival: Instant) {
-        let Some(End { inbound, .. }) = self.ends.get_mut(&id) else { return };
+        let Some(receiver) = self.ends.get(&id).map(|end| end.host) else { return };
+        let arrival = arrival + self.get_distance_delay(self.ends[&id.peer()].host, receiver);
+        let inbound = &mut self.get_end_mut(id).inbound;
         let predecessor =
             (inbound.iter().rev()).find(|(_, earlier)| earlier.lane() <= packet.lane());
         let arrival = predecessor.map_or(arrival, |(earlier, _)| arrival.max(*earlier));

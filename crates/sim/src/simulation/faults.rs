@@ -219,6 +219,11 @@ impl Simulation {
         self.world.network.set_bandwidth((sender, receiver), NonZeroU64::new(bytes_per_second));
     }
 
+    /// Lengthens the round trip between two hosts. A dial takes two such round trips.
+    pub fn add_round_trip(&mut self, first: Host, second: Host, round_trip: Duration) {
+        self.world.network.add_round_trip(first, second, round_trip);
+    }
+
     /// Lets nodes join only their home hubs from now on, so that no other member takes over.
     pub fn prevent_failover(&mut self) {
         let filter = |_, _, frame: &mut Frame| match frame {
