@@ -40,6 +40,8 @@ pub struct HubConfig {
     /// What this hub forwards for any one hub and its nodes. 0 refuses all tunnels.
     pub tunnel_bytes_per_second: u64,
     pub max_tunnel_count: usize,
+    /// How many links to other hubs stay open while they are idle.
+    pub warm_link_count: usize,
     /// The stored rotations per origin. Cosigners rely on all hubs having the same value, so it is
     /// not a setting; only simulations lower it.
     pub rotation_quota_bytes: u64,
@@ -55,6 +57,8 @@ impl HubConfig {
     pub const DEFAULT_TUNNEL_BYTES_PER_SECOND: u64 = 32 << 20;
     /// The five cosigners of a group can then carry 8,000 of its nodes.
     pub const MAX_TUNNEL_COUNT: usize = 4096;
+    /// Bounds what idle links cost in a federation of any size; see journal/round-trips.md.
+    pub const DEFAULT_WARM_LINK_COUNT: usize = 128;
 
     /// Returns a configuration with default settings and limits.
     pub fn new(key: SigningKey, federation: Federation) -> Self {
@@ -69,6 +73,7 @@ impl HubConfig {
             quotas: Quotas::default(),
             tunnel_bytes_per_second: Self::DEFAULT_TUNNEL_BYTES_PER_SECOND,
             max_tunnel_count: Self::MAX_TUNNEL_COUNT,
+            warm_link_count: Self::DEFAULT_WARM_LINK_COUNT,
             rotation_quota_bytes: ROTATION_QUOTA_BYTES,
             health_check_interval: HEALTH_CHECK_INTERVAL,
             directory_created_at: None,

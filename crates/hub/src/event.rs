@@ -22,6 +22,8 @@ pub enum Event {
     PeerStalled { hub: HubId },
     /// `hub` runs as `process_id`, according to its hello on `link`.
     PeerIdentified { hub: HubId, process_id: ProcessId, link: LinkId },
+    /// The links that the hub dialed at its start are open in both directions, or have failed.
+    WarmUpFinished,
     /// A link of any role closed.
     LinkClosed { link: LinkId },
 

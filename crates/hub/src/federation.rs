@@ -159,6 +159,7 @@ fn announce_new_version(context: &mut Context) {
         }
     }
     context.close_links_of_removed_hubs();
+    context.open_warm_links();
     context.emit(Event::FederationChanged);
     context.discard_former_primaries();
 }

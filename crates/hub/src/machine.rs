@@ -105,6 +105,7 @@ impl Components {
     fn start(context: &mut Context) -> Self {
         let witness = Witness::start(context);
         let broadcast = Broadcast::start(context);
+        context.start_warm_up();
         Self {
             witness,
             broadcast,

@@ -1,8 +1,8 @@
 //! Which member serves each group, as far as this hub knows.
 //!
-//! Views are not broadcast. A hub uses the home hub until that fails it, and then asks the group's
-//! members, which report each later view for as long as the link stays open. Reports are unsigned, so
-//! one cosigner's report never diverts a group's traffic.
+//! A member reports a new primary to each hub that has a link to it. A hub that the primary fails also
+//! asks the members. Either way they report each later view for as long as the link stays open.
+//! Reports are unsigned, so one cosigner's report never diverts a group's traffic.
 
 use std::collections::BTreeMap;
 
@@ -20,7 +20,7 @@ pub(crate) struct Primaries(HashMap<HubId, WatchedGroup>);
 #[derive(Default)]
 struct WatchedGroup {
     primary: Option<HubId>,
-    /// The members that were asked on their current link, and the latest report of each.
+    /// The members that were asked or have reported on their current link, and the latest report of each.
     reports: BTreeMap<HubId, Option<GroupView>>,
 }
 
@@ -54,7 +54,7 @@ impl Context<'_> {
         }
         let old_primary = self.get_primary(home);
         let group = self.primaries.0.entry(home).or_default();
-        group.reports.insert(member, Some(view));
+        let is_watched = group.reports.insert(member, Some(view)).is_some() || old_primary != home;
         let is_credible = |&(reporter, view): &(&HubId, &Option<GroupView>)| {
             [home, self.hub_id].contains(reporter)
                 || group.reports.values().filter(|report| *report == view).count() > 1
@@ -64,7 +64,8 @@ impl Context<'_> {
         if self.get_primary(home) != old_primary {
             self.emit(Event::PrimaryChanged { home });
         }
-        if self.get_primary(home) != view.primary {
+        // A hub that has no use for the group does not dial its members.
+        if is_watched && self.get_primary(home) != view.primary {
             self.suspect_primary(home);
         }
     }

@@ -1,10 +1,11 @@
-//! Who is at the other end of each link, and dialing other hubs on demand.
+//! Who is at the other end of each link, and dialing other hubs.
 //!
 //! Delivery to another hub is best effort. A component that needs a reply sends its request again
 //! after [`Event::PeerDisconnected`]; the request then waits for the next dial, so retries are
 //! paced by this module's backoff. Any contact from the peer ends that backoff.
 
 mod transit;
+mod warm;
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use zoweave_runtime::scheduling::Backoff;
 use zoweave_runtime::timers::Timers;
 
 use self::transit::Tunnels;
+use self::warm::{WARM_REDIAL_DELAY, WarmUp};
 use crate::{Context, Event, Reply};
 
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(50);
@@ -28,8 +30,11 @@ const MAX_REDIAL_DELAY: Duration = Duration::from_secs(2);
 /// per failure, which makes it 3 s after a minute and 9 s after ten.
 const OUTAGE_DELAY_STEP: Duration = Duration::from_millis(60);
 const MAX_OUTAGE_DELAY: Duration = Duration::from_secs(30);
-/// A handshake costs as much CPU as about 100 envelopes, so a link outlives short gaps in traffic.
+/// A handshake costs as much CPU as about 100 envelopes, so even a link beyond `warm_link_count`
+/// outlives short gaps in traffic.
 const IDLE_TIMEOUT: Duration = Duration::from_mins(5);
+/// A transit hub whose round trip exceeds the target's by more than this is in another area.
+const MAX_DETOUR: Duration = Duration::from_millis(30);
 /// Bounds the frames that wait for one dial. Beyond it the dial is reported as failed.
 const MAX_PENDING_BYTES: usize = 32 << 20;
 
@@ -62,6 +67,7 @@ pub struct Links {
     /// The dialed links that have not opened, or have lost to another.
     attempts: HashMap<LinkId, HubId>,
     tunnels: Tunnels,
+    warm_up: WarmUp,
     /// The federation version for which each link last got tickets.
     ticket_versions: HashMap<LinkId, u32>,
     timers: Timers<(HubId, Timer)>,
@@ -69,7 +75,7 @@ pub struct Links {
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Timer {
-    /// For a connected peer, the next idle check. Otherwise the end of its backoff.
+    /// For a connected peer, the next idle check. Otherwise the end of its backoff, or its next dial.
     State,
     Dialer,
 }
@@ -335,7 +341,7 @@ impl Context<'_> {
     }
 
     pub(crate) fn handle_hello(&mut self, link: LinkId, hello: Hello) {
-        let Some(LinkRole::InboundHub(hub) | LinkRole::OutboundHub(hub)) =
+        let Some(role @ (LinkRole::InboundHub(hub) | LinkRole::OutboundHub(hub))) =
             self.links.get_role(link)
         else {
             return;
@@ -356,6 +362,12 @@ impl Context<'_> {
             self.links.timers.set((hub, Timer::State), self.io.now.monotonic);
         }
         self.update_dialer(hub, |dialer, io, _| dialer.reset_backoff(io));
+        let is_inbound = role == LinkRole::InboundHub(hub);
+        // Mail usually follows a dial, and its receipt or reply needs the other direction.
+        if is_inbound {
+            self.connect_to_hub(hub);
+        }
+        self.record_warm_up_hello(hub, is_inbound);
         self.emit(Event::PeerIdentified { hub, process_id: hello.process_id, link });
     }
 
@@ -401,17 +413,27 @@ impl Context<'_> {
     pub(crate) fn handle_link_timeouts(&mut self) {
         let now = self.io.now.monotonic;
         while let Some(key @ (hub, timer)) = self.links.timers.pop_due(now) {
-            let peer = &mut self.links.peers[&hub];
+            let is_fully_meshed = self.is_fully_meshed();
+            let peer = &self.links.peers[&hub];
             let idle_at = peer.last_used_at + IDLE_TIMEOUT;
             match peer.state {
                 _ if timer == Timer::Dialer => self.try_other_routes(hub),
                 DialState::Backoff if peer.is_dial_requested || peer.is_persistent => {
                     self.dial_hub(hub)
                 }
-                DialState::Backoff => peer.state = DialState::Idle,
+                // Only a working link has been lost so far.
+                DialState::Backoff if is_fully_meshed && peer.backoff.failure_count() <= 1 => {
+                    self.dial_hub(hub)
+                }
+                DialState::Backoff => {
+                    self.links.peers[&hub].state = DialState::Idle;
+                    self.links.timers.set(key, now + WARM_REDIAL_DELAY);
+                }
+                DialState::Idle if is_fully_meshed => self.dial_hub(hub),
                 DialState::Connected(_) if peer.is_persistent => {}
-                DialState::Connected(link) if idle_at <= now => self.close_link(link),
-                DialState::Connected(_) => self.links.timers.set(key, idle_at),
+                DialState::Connected(_) if now < idle_at => self.links.timers.set(key, idle_at),
+                DialState::Connected(link) if self.has_excess_links() => self.close_link(link),
+                DialState::Connected(_) => self.links.timers.set(key, now + IDLE_TIMEOUT),
                 DialState::Idle | DialState::Dialing => {}
             }
         }
@@ -441,6 +463,7 @@ impl Context<'_> {
         peer.pending_bytes = 0;
         self.links.timers.set((hub, Timer::State), start + delay);
         self.emit(Event::PeerDisconnected { hub });
+        self.end_warm_up_of(hub);
     }
 
     fn replace_outbound_link(&mut self, hub: HubId, link: LinkId) {
@@ -467,8 +490,13 @@ impl Context<'_> {
 
     fn try_other_routes(&mut self, hub: HubId) {
         let others = self.federation.hubs().iter().filter(|other| other.id != self.hub_id);
-        let transit_hubs: Vec<_> =
-            others.map(|other| (other.id, self.links.estimate_dial_cost(other.id))).collect();
+        let max_round_trip = self.links.get_round_trip(hub).map(|direct| direct + MAX_DETOUR);
+        let rank_transit_hub = |other| {
+            let round_trips = self.links.get_round_trip(other).zip(max_round_trip);
+            let is_distant = round_trips.is_some_and(|(round_trip, limit)| round_trip > limit);
+            (other, self.links.estimate_dial_cost(other).saturating_add(is_distant.into()))
+        };
+        let transit_hubs: Vec<_> = others.map(|other| rank_transit_hub(other.id)).collect();
         let links = self.update_dialer(hub, |dialer, io, destination| {
             dialer.handle_timeout(io, destination, transit_hubs)
         });

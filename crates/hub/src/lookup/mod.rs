@@ -138,7 +138,12 @@ impl Lookup {
             &Event::ViewRecorded { home, view } => {
                 self.held_queries.mark_all_changed();
                 let (installed, links) = self.view_watchers.entry(home).or_default();
-                *installed = Some(view);
+                // These hubs would otherwise notice the change, and then take a round trip to ask.
+                if installed.replace(view).map_or(home, |former| former.primary) != view.primary {
+                    links.extend(context.links.list_links().into_iter().filter_map(
+                        |(link, role)| matches!(role, LinkRole::InboundHub(_)).then_some(link),
+                    ));
+                }
                 for &link in &*links {
                     context.io.send_early(link, EarlyFrame::new(LookupFrame::View { home, view }));
                 }

@@ -65,12 +65,6 @@ impl Lookup {
         queries: Vec<Query>,
     ) {
         let page_length = MAX_PAGE_LENGTH.min(MAX_EVENT_COUNT_PER_FRAME / queries.len().max(1));
-        // A message follows such a query, and its receipt needs a link in the other direction.
-        if let Some(LinkRole::InboundHub(hub)) = context.links.get_role(link)
-            && queries.iter().any(|query| query.mode == QueryMode::AwaitNotice)
-        {
-            context.connect_to_hub(hub);
-        }
         for query in queries {
             if !self.limiter.admit_request(context, link, 1) {
                 self.queue_status(context, link, query.tag, AnswerStatus::RateLimited);

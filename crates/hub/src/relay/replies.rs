@@ -28,9 +28,11 @@ pub(super) struct Replies {
 }
 
 impl Replies {
-    pub fn record_message(&mut self, arrival: &Arrival) {
+    pub fn record_message(&mut self, context: &mut Context, arrival: &Arrival) {
         if let LinkRole::InboundHub(peer) = arrival.role {
             self.links.insert(peer, (arrival.link, arrival.ack_deadline()));
+            // For a later receipt, or a reply.
+            context.connect_to_hub(peer);
         }
     }
 

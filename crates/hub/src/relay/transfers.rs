@@ -70,7 +70,7 @@ impl Relay {
             self.defer_answer(&arrival, TransferAnswer::ACCEPTED);
             self.replies.find_receipt_link(context, queue.destination)
         } else {
-            self.replies.record_message(&arrival);
+            self.replies.record_message(context, &arrival);
             None
         };
         let next_link =

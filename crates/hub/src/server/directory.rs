@@ -38,6 +38,7 @@ pub struct HubDirectory {
     pub admin_listen: SocketAddr,
     pub quotas: Quotas,
     pub tunnel_bytes_per_second: u64,
+    pub warm_links: usize,
     pub rate_limits: SessionLimits,
     pub common: CommonConfig,
 }
@@ -86,6 +87,8 @@ impl HubDirectory {
                 .map_or(HubConfig::DEFAULT_TUNNEL_BYTES_PER_SECOND, |size: bytesize::ByteSize| {
                     size.0
                 }),
+            warm_links: (file.take_optional("warm_links")?)
+                .unwrap_or(HubConfig::DEFAULT_WARM_LINK_COUNT),
             rate_limits: file.take_optional("rate_limits")?.unwrap_or_default(),
             common: CommonConfig::take_from(&mut file)?,
         };
@@ -117,6 +120,8 @@ impl HubDirectory {
             // Each takes two descriptors, and all at most a quarter of those for links.
             max_tunnel_count: HubConfig::MAX_TUNNEL_COUNT
                 .min(DescriptorBudget::for_hub().link_count / 8),
+            // So does each of these, with the link in return.
+            warm_link_count: self.warm_links.min(DescriptorBudget::for_hub().link_count / 8),
             session_limits: self.rate_limits.limit_to_descriptors(DescriptorBudget::for_hub()),
             revoked_invitations: invitations
                 .filter_map(|record| record.revoked_at.map(|_| record.id))

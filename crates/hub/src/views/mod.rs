@@ -212,7 +212,7 @@ impl Views {
                 self.guard.suspect_member(hub);
                 members.for_each(|member| member.handle_stall(context, hub))
             }
-            Event::WitnessCurrent | Event::WitnessResumed { .. } => {
+            Event::WitnessCurrent | Event::WitnessResumed { .. } | Event::WarmUpFinished => {
                 self.members[0].wakeup.request_flush()
             }
             Event::RoundRefused { home, promised_number } => {

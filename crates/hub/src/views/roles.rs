@@ -230,7 +230,10 @@ impl Member {
             let request = ViewRequest::DescribeLog { number };
             self.send_request(context, Purpose::Copy, [view.primary], request);
         }
-        has_log && witness.has_caught_up(self.hub)
+        // The group's mail would wait for the dials.
+        let is_warm = (context.links.get_warm_up_deadline())
+            .is_none_or(|deadline| self.wakeup.poll_deadline(context, deadline));
+        has_log && is_warm && witness.has_caught_up(self.hub)
     }
 
     /// Nodes join only the backup, so no other member takes over if its counter is stalled too.

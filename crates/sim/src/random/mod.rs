@@ -46,6 +46,8 @@ const MAX_PROBES_PER_WAIT: usize = 4;
 const MAX_DEFERRED_ACTION_COUNT: usize = 2;
 /// The multiples of this seed run the real store, which is slower than an ordered map.
 const REAL_STORE_SEED_INTERVAL: u64 = 8;
+/// With the multiples of this seed, hubs dial on demand, as they do in a large federation.
+const COLD_LINK_SEED_INTERVAL: u64 = 3;
 /// A run with more events than this is in a livelock.
 const MAX_EVENT_COUNT: u64 = 400_000;
 
@@ -117,6 +119,11 @@ impl Driver {
         let mut simulation = Simulation::new(profile.options.clone());
         for host in simulation.hosts().filter(|_| seed.is_multiple_of(REAL_STORE_SEED_INTERVAL)) {
             simulation.disk_mut(host).use_real_store(rng.random(), u64::MAX);
+        }
+        for hub in
+            (0..simulation.hub_count()).filter(|_| seed.is_multiple_of(COLD_LINK_SEED_INTERVAL))
+        {
+            simulation.hub_config_mut(hub).warm_link_count = 0;
         }
         simulation.event_budget = MAX_EVENT_COUNT;
         simulation.world.print_trace(format_args!("{profile:?}"));

@@ -1,4 +1,4 @@
-//! Two hubs that share no group and are not neighbors, so that only traffic opens their link.
+//! Two hubs that share no group, are not neighbors and keep no warm links, so that only traffic opens their link.
 
 use std::sync::mpsc;
 use std::time::Duration;
@@ -13,7 +13,9 @@ use super::support::*;
 /// Returns Alice, Bob and Bob's hub after a first message.
 fn start_distant_pair() -> (Simulation, Agent, Agent, usize) {
     let options = Options { hub_count: 40, node_hubs: vec![ALICE_HUB], ..Options::default() };
-    let mut simulation = Simulation::start(options);
+    let mut simulation = Simulation::new(options);
+    (0..40).for_each(|hub| simulation.hub_config_mut(hub).warm_link_count = 0);
+    simulation.start_stopped_hosts();
     simulation.run_for(SECOND);
     let hub = (1..40).find(|&hub| !has_link_from_alice(&mut simulation, hub)).unwrap();
     let node = simulation.add_node(hub);
