@@ -28,10 +28,10 @@ pub enum CredentialsError {
 }
 
 impl Credentials {
-    /// How many events a sender includes at most. Most agents' logs are no longer.
-    pub const MAX_EVENT_COUNT: usize = 4;
+    /// How many events a sender includes at most. With them a small message still fits TCP's initial window.
+    pub const MAX_EVENT_COUNT: usize = 16;
     /// Fits a notice of the largest group and [`Self::MAX_EVENT_COUNT`] events.
-    pub const MAX_BYTES: usize = 6 << 10;
+    pub const MAX_BYTES: usize = 12 << 10;
 
     pub fn encode(notice: &Notice, events: &[KeyEvent]) -> Bytes {
         codec::encode(&(notice, events)).into()

@@ -18,6 +18,7 @@ mod messaging;
 mod placement;
 mod relay;
 mod rollbacks;
+mod round_trips;
 mod session_log;
 mod steady_state;
 mod store;

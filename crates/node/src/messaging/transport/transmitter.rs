@@ -9,8 +9,8 @@ use zoweave_protocol::wire::relay::{
     TransferAck, TransferAnswer, WINDOW_BYTES,
 };
 use zoweave_protocol::{
-    AgentId, Credentials, Envelope, EnvelopeHeader, EnvelopeKey, EnvelopeKind, Instant, MessageId,
-    Name, StateVersion, Timestamp,
+    AgentId, Envelope, EnvelopeHeader, EnvelopeKey, EnvelopeKind, Instant, MessageId, Name,
+    StateVersion, Timestamp,
 };
 use zoweave_runtime::LinkId;
 use zoweave_runtime::flow_control::{SendWindow, Unanswered};
@@ -25,8 +25,8 @@ use crate::pins::Peer;
 
 /// Bounds each lane's memory however many links the node has, and leaves room beside stalled ones.
 const MAX_TOTAL_WINDOW_BYTES: usize = 4 * WINDOW_BYTES;
-/// An upper bound of what sealing adds to the content. The window counts it until then.
-const MAX_OVERHEAD_BYTES: usize = Credentials::MAX_BYTES + 1024;
+/// What sealing adds to the content at most, apart from a long key log. The window counts it until then.
+const MAX_OVERHEAD_BYTES: usize = 7 << 10;
 
 /// Names a send window.
 pub type Window = (LinkId, Lane);
