@@ -60,6 +60,14 @@ impl Layout {
     pub fn reserve_saved_ports(&self, ports: &mut ReservedPorts) -> Result<()> {
         let mut listeners = self.list_listeners()?;
         listeners.retain(|(_, address)| ports.reserve_address(*address).is_err());
+        self.replace_ports(listeners, ports)
+    }
+
+    pub fn replace_ports(
+        &self,
+        listeners: Vec<(PathBuf, SocketAddr)>,
+        ports: &mut ReservedPorts,
+    ) -> Result<()> {
         for (config_path, old_address) in listeners {
             let new_address = ports.reserve_free_address()?;
             let mut file = config::load_federation(&self.federation_path())?.file().clone();
@@ -80,7 +88,7 @@ impl Layout {
     }
 
     /// Returns each configured address with its configuration file.
-    fn list_listeners(&self) -> Result<Vec<(PathBuf, SocketAddr)>> {
+    pub fn list_listeners(&self) -> Result<Vec<(PathBuf, SocketAddr)>> {
         let mut listeners = Vec::new();
         for path in self.list_directories(Role::Hub) {
             let hub = HubDirectory::load(&path)?;

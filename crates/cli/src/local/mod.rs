@@ -136,6 +136,13 @@ impl LocalNode {
     }
 }
 
+/// Gives the federation in `directory` new ports, so that several copies of it can run at once.
+pub fn replace_all_ports(directory: &Path) -> Result<ReservedPorts> {
+    let (layout, mut ports) = (Layout(directory.to_owned()), ReservedPorts::default());
+    layout.replace_ports(layout.list_listeners()?, &mut ports)?;
+    Ok(ports)
+}
+
 /// Returns a future that completes on SIGINT, SIGTERM or SIGHUP, which a closed terminal sends.
 pub fn listen_for_interruption() -> Result<impl Future<Output = ()>> {
     let stop_signal = zoweave_runtime::process::listen_for_stop_signal()?;

@@ -1,52 +1,29 @@
 //! Opens the directories that `scripts/create-store-fixture` archived for each store format.
 
+mod archives;
+mod history;
+
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Command, Stdio};
-use std::time::SystemTime;
 
-use zoweave::local::{Topology, retry_until_ok};
+use zoweave::local::retry_until_ok;
 use zoweave_client::types::{SendRequest, TaskState};
-use zoweave_protocol::Timestamp;
-use zoweave_runtime::files::read_text;
 use zoweave_runtime::store::{Migration, Snapshot, disk, migrate_store};
 
+use self::archives::{extract_files, open_archives};
 use crate::support::*;
 
-const RELEASED_FORMAT_VERSIONS: [u32; 2] = [1, 2];
+const RELEASED_FORMAT_VERSIONS: [u32; 3] = [1, 2, 3];
 
-fn extract_fixture(version: u32) -> TestFederation {
-    extract_archives(version, &["", "-backups"], 2)
-}
-
-/// Sets each process's clock back to the fixture's creation, so that nothing in it has expired.
-fn extract_archives(version: u32, suffixes: &[&str], hub_count: usize) -> TestFederation {
-    let directory = tempfile::tempdir().unwrap();
-    for suffix in suffixes {
-        let archive = format!("tests/fixtures/store-format-{version}{suffix}.tar.gz");
-        let status =
-            Command::new("tar").args(["-xof", &archive, "-C"]).arg(directory.path()).status();
-        assert!(status.unwrap().success(), "scripts/create-store-fixture creates {archive}");
-    }
-
-    let created_at_ms = read_text(&directory.path().join("created_at_ms")).unwrap();
-    let age_ms =
-        Timestamp::from(SystemTime::now()).0.cast_signed() - created_at_ms.parse::<i64>().unwrap();
-    std::fs::write(directory.path().join("clock_offset"), (-age_ms).to_string()).unwrap();
-    for (role, index) in
-        ["hub", "node"].into_iter().flat_map(|role| std::iter::repeat(role).zip(0..hub_count))
-    {
-        let path = directory.path().join(format!("{role}-{index}/{role}.toml"));
-        let text = read_text(&path).unwrap() + "\nclock_offset_file = '../clock_offset'";
-        std::fs::write(path, text).unwrap();
-    }
-    TestFederation::open(directory, Topology { hub_count, node_count: hub_count })
+async fn extract_fixture(version: u32) -> TestFederation {
+    open_archives(version, &["", "-backups"], 2).await
 }
 
 /// No intact hub can supply what a backup lacks. This is a group restore, so the restored nodes need
 /// `--lost-rotations`, and their tasks and waiting mail fail.
 async fn check_restore_of_all_processes(version: u32) {
-    let mut federation = extract_fixture(version);
+    let mut federation = extract_fixture(version).await;
     for (role, index) in [("hub", 0), ("hub", 1), ("node", 0), ("node", 1)] {
         let arguments = format!("{role} restore {role}-{index} backups/{role}-{index}");
         run_command(federation.path(), &arguments);
@@ -89,7 +66,7 @@ async fn stores_and_backups_of_each_format_version_keep_their_contents() {
     let cases =
         RELEASED_FORMAT_VERSIONS.map(|version| [None, Some(0), Some(1)].map(|hub| (version, hub)));
     for (version, restored_hub) in cases.concat() {
-        let mut federation = extract_fixture(version);
+        let mut federation = extract_fixture(version).await;
         if let Some(hub) = restored_hub {
             for (role, index) in [("hub", hub), ("node", 0), ("node", 1)] {
                 let arguments = format!("{role} restore {role}-{index} backups/{role}-{index}");
@@ -130,7 +107,7 @@ async fn stores_and_backups_of_each_format_version_keep_their_contents() {
 #[tokio::test]
 async fn upgrade_delivers_the_mail_that_waited_at_each_hop() {
     for version in RELEASED_FORMAT_VERSIONS {
-        let mut federation = extract_archives(version, &["-six-hubs"], 6);
+        let mut federation = open_archives(version, &["-six-hubs"], 6).await;
         federation.nodes[0].process.start().unwrap();
         let (client, query) = (federation.nodes[0].client.clone(), Default::default());
         let pending =
@@ -184,15 +161,17 @@ async fn read_migrated_rows(directory: &Path, migrations: &[Migration]) -> Snaps
     store.take_snapshot().unwrap()
 }
 
-#[tokio::test]
-async fn migration_yields_the_same_rows_after_a_kill_at_any_write() {
-    for (role, name, migrations) in
-        [("hub", "hub-1", zoweave_hub::MIGRATIONS), ("node", "node-0", zoweave_node::MIGRATIONS)]
-    {
-        let expected = read_migrated_rows(&extract_fixture(1).path().join(name), migrations).await;
+async fn check_kills_during_migration(version: u32, suffix: &str, names: &[&str]) {
+    let extract = || extract_files(version, &[suffix]);
+    for name in names {
+        let (role, migrations) = match name.starts_with("hub") {
+            true => ("hub", zoweave_hub::MIGRATIONS),
+            false => ("node", zoweave_node::MIGRATIONS),
+        };
+        let expected = read_migrated_rows(&extract().path().join(name), migrations).await;
         for system_call in ["pwrite64", "fdatasync", "fsync", "/^rename"] {
             for call_number in 1.. {
-                let fixture = extract_fixture(1);
+                let fixture = extract();
                 let directory = &fixture.path().join(name);
                 if !run_until_call(role, directory, system_call, call_number) {
                     assert!(call_number > 1, "the migration makes no call of {system_call}");
@@ -203,4 +182,14 @@ async fn migration_yields_the_same_rows_after_a_kill_at_any_write() {
             }
         }
     }
+}
+
+#[tokio::test]
+async fn migration_yields_the_same_rows_after_a_kill_at_any_write() {
+    check_kills_during_migration(1, "", &["hub-1", "node-0"]).await;
+}
+
+#[tokio::test]
+async fn migration_of_logs_and_tasks_yields_the_same_rows_after_a_kill_at_any_write() {
+    check_kills_during_migration(3, "-killed", &["hub-2", "node-0", "node-1"]).await;
 }
