@@ -338,3 +338,4 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [44.1](44.1-skipped-answers-deadlock-server.md) Settling skipped answers can deadlock the Rust server
 - [45.1](45.1-handle-skips-resealed-updates.md) A handle skips the updates that a restored worker seals again
 - [54.1](54.1-backup-to-url-stays-local.md) A backup to a URL stays on the machine
+- [54.2](54.2-unserved-node-delays-expiry.md) A restored node that no hub serves reports an expiry late

@@ -136,6 +136,7 @@ impl Components {
 
     fn handle_frame(&mut self, context: &mut Context, link: LinkId, frame: Frame) {
         if let Frame::Hello(hello) = frame {
+            context.io.clock.corroborate_jump(hello.sent_at);
             self.federation.handle_hello(context, link, hello);
         }
         match frame {

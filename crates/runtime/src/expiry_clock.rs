@@ -18,6 +18,9 @@ const RUN_TIME: Table<(), Timestamp> = Table::new(table_ids::RUN_TIME);
 /// The longest that a forward step of the wall clock is ignored. The end of a suspension is such a
 /// step too, so this is also how late it can make a deadline.
 const MAX_STEP_DELAY: Duration = Duration::from_mins(1);
+/// Applies instead to a jump with which a third clock agrees. The reference clock has this long to
+/// contradict both.
+const CORROBORATED_JUMP_DELAY: Duration = Duration::from_millis(500);
 /// A wall clock that is ahead understates a new record's lifetime. The record outlasts an error
 /// that is corrected within this time.
 const MIN_RETENTION: Duration = Duration::from_mins(10);
@@ -45,6 +48,8 @@ struct JumpCheck {
     verified: Now,
     /// When the wall clock jumped beyond `verified`.
     jumped_at: Option<Instant>,
+    /// Another clock than the reference clock has agreed with that jump.
+    is_corroborated: bool,
 }
 
 impl ExpiryClock {
@@ -66,7 +71,12 @@ impl ExpiryClock {
     /// or has given no reading for a minute. The present time counts as a jump from `lower_bound`.
     pub fn enable_jump_check(&mut self, lower_bound: Timestamp, tolerance: Duration) {
         let verified = Now { wall: lower_bound, ..self.now };
-        self.jump_check.get_or_insert(JumpCheck { tolerance, verified, jumped_at: None });
+        self.jump_check.get_or_insert(JumpCheck {
+            tolerance,
+            verified,
+            jumped_at: None,
+            is_corroborated: false,
+        });
         self.advance(self.now);
     }
 
@@ -74,6 +84,14 @@ impl ExpiryClock {
     pub fn set_reference_time(&mut self, time: Timestamp) {
         self.reference = Some(Now { wall: time, ..self.now });
         self.advance(self.now);
+    }
+
+    /// Records the present `time` of a third clock, which for a node is any other hub's. It can
+    /// shorten the wait for the reference clock, and never contradicts a jump.
+    pub fn corroborate_jump(&mut self, time: Timestamp) {
+        if let Some(check) = self.jump_check.as_mut().filter(|check| check.jumped_at.is_some()) {
+            check.is_corroborated |= self.now.wall.abs_diff(time) <= check.tolerance;
+        }
     }
 
     /// Returns the present time of the reference clock, if this process has had a reading.
@@ -154,10 +172,11 @@ impl ExpiryClock {
         let jumped_at = check.jumped_at.unwrap_or(now.monotonic);
         // The monotonic clock stops during a suspension, so an earlier reading proves nothing.
         let is_contradicted = self.reference.is_some_and(|reading| reading.monotonic >= jumped_at);
+        let delay = if check.is_corroborated { CORROBORATED_JUMP_DELAY } else { MAX_STEP_DELAY };
         if now.wall <= time + check.tolerance
-            || (!is_contradicted && now.monotonic >= jumped_at + MAX_STEP_DELAY)
+            || (!is_contradicted && now.monotonic >= jumped_at + delay)
         {
-            return JumpCheck { verified: now, jumped_at: None, ..check };
+            return JumpCheck { verified: now, jumped_at: None, is_corroborated: false, ..check };
         }
         JumpCheck { verified: Now { wall: time, ..now }, jumped_at: Some(jumped_at), ..check }
     }
@@ -214,6 +233,25 @@ mod tests {
                 clock.steady_time().0 / 1000
             });
             assert_eq!(times, expected);
+        }
+    }
+
+    #[test]
+    fn third_clock_confirms_downtime_unless_the_reference_clock_contradicts_it() {
+        for (third, reference, expected) in [
+            (DAY, None, DAY + 1),
+            (DAY, Some(2000), 2001),
+            (2000, None, 1001),
+            (2 * DAY, None, 1001),
+        ] {
+            let mut clock = ExpiryClock::load(&Store::in_memory(), create_now(0, DAY));
+            clock.enable_jump_check(Timestamp(1_000_000), Duration::from_mins(5));
+            clock.corroborate_jump(Timestamp(third * 1000));
+            if let Some(seconds) = reference {
+                clock.set_reference_time(Timestamp(seconds * 1000));
+            }
+            clock.advance(create_now(1, DAY + 1));
+            assert_eq!(clock.steady_time(), Timestamp(expected * 1000));
         }
     }
 

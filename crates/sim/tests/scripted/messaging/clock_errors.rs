@@ -254,3 +254,23 @@ fn promoted_backup_hub_confirms_the_downtime() {
     let reason = simulation.get_task(&bob, task, Duration::ZERO).unwrap().reason;
     assert_eq!(reason, Some(FailureReason::DeadlineExceeded));
 }
+
+/// A backup's age looks like a downtime, or like a step of the clock.
+#[test]
+fn cosigners_confirm_the_downtime_of_a_restored_node_that_no_hub_serves() {
+    let (mut simulation, alice, bob) = start_pair();
+    let downtime = 2 * simulation.settings().max_clock_skew;
+    simulation.stop_host(BOB_NODE, StopKind::Kill);
+    let message = send_with_ttl(&mut simulation, &alice, &bob, downtime + Duration::from_secs(1));
+    simulation.run_for(SETTLE_TIME);
+    let backup = simulation.take_backup(ALICE_NODE);
+    simulation.run_for(downtime - SETTLE_TIME);
+
+    simulation.prevent_failover();
+    simulation.stop_host(Host::Hub(0), StopKind::Kill);
+    simulation.restore_host(ALICE_NODE, &backup);
+    simulation.run_for(Duration::from_secs(3));
+
+    assert!(simulation.get_result(message).is_some(), "the expired message is still pending");
+    assert_failed(&mut simulation, message, FailureReason::Expired, true);
+}
