@@ -58,7 +58,7 @@ class Node:
         status = subprocess.run(
             [EXECUTABLE, "node", "status", self.directory, "--json"], capture_output=True
         )
-        return status.returncode == 0 and bool(json.loads(status.stdout)["ready"])
+        return status.returncode == 0 and bool(json.loads(status.stdout)["is_settled"])
 
     def copy_data_to(self, backup_directory: Path) -> None:
         self.process.send_signal(signal.SIGSTOP)

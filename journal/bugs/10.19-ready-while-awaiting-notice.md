@@ -17,14 +17,12 @@ Only `attaching` and `recovering` counted as waiting.
 
 ## Fix
 
-A node that has any agent in `awaiting_notice` is not ready, and says why.
+Such an agent counts as waiting. In 0.3, one waiting agent made the node unready. That caused [54.3](54.3-readiness-ignores-mail.md), which has the present rule.
 
 ## Tests
 
-In `crates/sim/tests/scripted/identity`: `node_is_not_ready_while_all_its_agents_await_a_notice` and `node_is_not_ready_while_one_of_its_agents_awaits_a_notice`.
+In `crates/sim/tests/scripted/identity`: `node_is_not_ready_while_all_its_agents_await_a_notice`.
 
 ## Cost
 
 `node status --wait` on such a node waits for the home hub.
-
-A load balancer that uses `/readyz` drops the whole node for that long, unless the agent moves.

@@ -339,3 +339,5 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [45.1](45.1-handle-skips-resealed-updates.md) A handle skips the updates that a restored worker seals again
 - [54.1](54.1-backup-to-url-stays-local.md) A backup to a URL stays on the machine
 - [54.2](54.2-unserved-node-delays-expiry.md) A restored node that no hub serves reports an expiry late
+- [54.3](54.3-readiness-ignores-mail.md) A node's readiness does not say whether it serves mail
+- [54.4](54.4-creation-returns-retired-agent.md) Creating an agent under a retired name succeeds

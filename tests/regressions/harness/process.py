@@ -132,7 +132,16 @@ class Process:
             shutil.rmtree(path)
 
     def wait_until_ready(self, timeout=40):
-        wait_until(lambda: self.send_request("/readyz")[0] == 200, f"{self.name} is ready", timeout)
+        """For a node, wait until no agent is attaching, even if all are blocked."""
+
+        def is_ready():
+            if self.role == "hub":
+                return self.send_request("/readyz")[0] == 200
+            code, status = self.send_request("/v1/status")
+            # Releases before 0.4 have only `ready`, with this meaning.
+            return code == 200 and status.get("is_settled", status["ready"])
+
+        wait_until(is_ready, f"{self.name} is ready", timeout)
         if self.role == "hub":
 
             def is_current():

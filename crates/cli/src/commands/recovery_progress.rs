@@ -45,7 +45,7 @@ pub async fn wait_for_node(directory: &NodeDirectory) -> Result<NodeStatus> {
             status.agent_counts.values().sum::<u64>(),
             status.wait_reason.as_ref().map(|reason| format!("; {reason}")).unwrap_or_default(),
         );
-        Ok((progress, status.ready.then_some(status)))
+        Ok((progress, status.is_settled.then_some(status)))
     })
     .await
 }

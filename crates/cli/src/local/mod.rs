@@ -129,7 +129,7 @@ impl LocalNode {
     pub async fn start(&mut self) -> Result<()> {
         let check_ready = async || {
             let status = self.client.get_status().await?;
-            ensure!(status.ready, "its status is {status:?}");
+            ensure!(status.is_settled, "its status is {status:?}");
             Ok(())
         };
         self.process.start_and_wait(check_ready).await

@@ -22,8 +22,11 @@ pub struct NodeStatus {
     pub acting_primary: Option<String>,
     /// The name of the hub through which the node is connected, while the direct path fails.
     pub transit_hub: Option<String>,
-    /// The node is connected, and no agent is still `attaching`, `recovering` or `awaiting_notice`.
+    /// The node is connected, and serves the mail of at least one agent unless it has none. After a
+    /// start it first waits for the logins in progress.
     pub ready: bool,
+    /// The node is connected, and no agent is still `attaching`, `recovering` or `awaiting_notice`.
+    pub is_settled: bool,
     /// The node refuses new messages and agents until its disk has free space.
     pub is_disk_full: bool,
     pub has_rotation_secret: bool,
@@ -34,7 +37,7 @@ pub struct NodeStatus {
     pub agent_counts: BTreeMap<AgentState, u64>,
     /// Agents with a rotation, move or retirement that their group has yet to acknowledge.
     pub rotating_agent_count: usize,
-    /// What keeps the node from being `ready`, if it knows.
+    /// What keeps the node from being `ready` or settled, if it knows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub wait_reason: Option<String>,
 }
@@ -81,7 +84,8 @@ pub enum AgentState {
 
 zoweave_types::implement_display_from_serde!(AgentState);
 
-/// Creating an agent that exists returns it, so the call can be repeated.
+/// Creating an agent that exists returns it, so the call can be repeated. The name of a retired or
+/// duplicitous agent is refused.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CreateAgentRequest {

@@ -81,7 +81,7 @@ async fn wait_for_notices(hub: &Process) {
 
 async fn record_attached_agents(context: &Context, node: u32, process: &Process) {
     let wait_until_ready = async {
-        while !process.client.get_status().await.is_ok_and(|status| status.ready) {
+        while !process.client.get_status().await.is_ok_and(|status| status.is_settled) {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     };

@@ -18,7 +18,7 @@ const MIN_GRANT_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Clone, Copy)]
 pub(super) enum Condition {
-    /// The agent is attached, or in a state that only an operator can end.
+    /// The agent is attached, or in a state that an operator can end.
     Created,
     Attached,
     /// The agent is attached, and the journal requires no further event of it.
@@ -183,6 +183,9 @@ impl Condition {
         let is_final =
             agent.is_attached() || (agent.state() == AgentState::Retired && has_departed);
         let is_met = match self {
+            Self::Created if controller.is_permanently_inactive() => {
+                return Some(Err(build_state_error(agent)));
+            }
             Self::Created => is_final || is_blocked,
             Self::Attached => is_final,
             Self::Recovered => {
@@ -263,6 +266,9 @@ pub(super) fn build_state_error(agent: Agent) -> ApiError {
         }
         AgentState::Conflict => {
             (ErrorCode::InvalidState, "; stop the other copy and run `zoweave agent recover`")
+        }
+        AgentState::Retired | AgentState::Duplicitous => {
+            (ErrorCode::InvalidState, "; create an agent with another name")
         }
         _ => (ErrorCode::InvalidState, ""),
     };

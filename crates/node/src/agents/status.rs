@@ -29,6 +29,7 @@ const STATUS_SPACING: Spacing = Spacing {
 pub(super) struct StatusRequests {
     requests: Vec<RequestId>,
     scans: Coalescer,
+    was_ready: bool,
 }
 
 impl StatusRequests {
@@ -39,7 +40,8 @@ impl StatusRequests {
     pub fn flush(&mut self, services: &mut Services, discovery: &Discovery) {
         let now = services.context.io.now.monotonic;
         if self.next_timeout().is_some_and(|time| time <= now) {
-            let status = services.describe_node(discovery);
+            let status = services.describe_node(discovery, self.was_ready);
+            self.was_ready |= status.ready;
             self.scans.record_batch(STATUS_SPACING, now, services.identity.keys.iter().len());
             for request in self.requests.drain(..) {
                 services.context.io.reply_early(request, status.clone().into());
@@ -57,30 +59,47 @@ impl Services<'_, '_> {
         self.identity.get_agent(id).expect("no agent is ever removed")
     }
 
-    fn describe_node(&mut self, discovery: &Discovery) -> NodeStatus {
-        let (mut agent_counts, mut rotating_agent_count, mut agent_reason) =
-            (BTreeMap::new(), 0, None);
+    /// `was_ready` is whether an earlier status of this process was `ready`.
+    fn describe_node(&mut self, discovery: &Discovery, was_ready: bool) -> NodeStatus {
+        let (mut agent_counts, mut rotating_agent_count) = (BTreeMap::new(), 0);
+        let (mut agent_reason, mut has_running_login) = (None, false);
         for agent in self.identity.list_agents() {
-            *agent_counts.entry(agent.state()).or_default() += 1;
+            let state = agent.state();
+            *agent_counts.entry(state).or_default() += 1;
             rotating_agent_count +=
                 usize::from(agent.controller.is_rotating() || agent.controller.lacks_secret);
             agent_reason = agent_reason.or_else(|| agent.explain_wait(self.links));
+            has_running_login = has_running_login
+                || (matches!(state, AgentState::Attaching | AgentState::Recovering)
+                    && agent.explain_wait(self.links).is_none());
         }
-        let is_waiting =
-            [AgentState::Attaching, AgentState::Recovering, AgentState::AwaitingNotice]
-                .iter()
-                .any(|state| agent_counts.contains_key(state));
+        let has_state = |state| agent_counts.contains_key(&state);
         let access_reason = explain_access_wait(self.context);
-        let is_waiting = is_waiting || access_reason.is_some();
         let default_hub = self.identity.keys.secrets.default_hub();
         let acting_primary = self.links.get_acting_primary(default_hub);
         let is_disk_stalled = self.context.io.is_disk_stalled();
-        let ready = !is_disk_stalled
+        let is_operational = !is_disk_stalled
             && self.links.get_lookup_link().is_some()
-            && !is_waiting
+            && access_reason.is_none()
             && discovery.is_complete();
+        let is_settled = is_operational
+            && ![AgentState::Attaching, AgentState::Recovering, AgentState::AwaitingNotice]
+                .into_iter()
+                .any(has_state);
+        // A load balancer would drop the working agents too, so no single agent decides this.
+        let serves_mail = has_state(AgentState::Attached)
+            || agent_counts.keys().all(|state| *state == AgentState::Retired);
+        let ready = is_operational && serves_mail && (was_ready || !has_running_login);
         let stall_reason = is_disk_stalled
             .then(|| format!("the disk has completed no sync for {DISK_STALL_THRESHOLD:?}"));
+        let wait_reason = match (is_settled, ready) {
+            (true, true) => None,
+            (true, false) => Some(
+                "every agent is in state conflict, needs_secret, duplicitous or retired".to_owned(),
+            ),
+            (false, _) => (stall_reason.or(access_reason).or(agent_reason))
+                .or_else(|| self.explain_hub_wait(discovery)),
+        };
         NodeStatus {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             process_id: self.context.process_id,
@@ -92,6 +111,7 @@ impl Services<'_, '_> {
                 .map(|hub| self.context.federation.format_hub_name(hub)),
             acting_primary: acting_primary.map(|hub| self.context.federation.format_hub_name(hub)),
             ready,
+            is_settled,
             is_disk_full: self.context.io.store.is_disk_full(),
             has_rotation_secret: !self.identity.keys.secrets.is_empty(),
             rotation_secret_error: (self.identity.keys.diagnose_secrets(None))
@@ -99,14 +119,7 @@ impl Services<'_, '_> {
             federation_version: self.context.federation.version().into(),
             agent_counts,
             rotating_agent_count,
-            wait_reason: (!ready)
-                .then(|| {
-                    stall_reason
-                        .or(access_reason)
-                        .or(agent_reason)
-                        .or_else(|| self.explain_hub_wait(discovery))
-                })
-                .flatten(),
+            wait_reason,
         }
     }
 

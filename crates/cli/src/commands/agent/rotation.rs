@@ -207,7 +207,7 @@ async fn list_blocked_agents(signer: &Signer) -> Result<(Vec<Name>, BatchResults
     let client = signer.create_client()?;
     let omissions = client.recover_agents(&[], signer.timeout).await?;
     let deadline = tokio::time::Instant::now() + DISCOVERY_TIMEOUT;
-    while !client.get_status().await?.ready && tokio::time::Instant::now() < deadline {
+    while !client.get_status().await?.is_settled && tokio::time::Instant::now() < deadline {
         tokio::time::sleep(DISCOVERY_POLL_INTERVAL).await;
     }
     let is_blocked = |agent: &AgentInfo| match agent.state {

@@ -78,7 +78,7 @@ impl<'a> Scenario<'a> {
         self.local.hubs[BOB].start().await?;
         retry_until_ok(async || {
             let status = self.bob.client.get_status().await?;
-            ensure!(status.ready && status.acting_primary.is_none(), "hub-1 is not primary");
+            ensure!(status.is_settled && status.acting_primary.is_none(), "hub-1 is not primary");
             Ok(())
         })
         .await?;

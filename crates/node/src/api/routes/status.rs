@@ -25,11 +25,12 @@ async fn check_liveness() -> &'static str {
     "ok\n"
 }
 
-/// Succeeds while the node is connected to its hub and neither an attach nor a stalled disk delays it.
+/// Succeeds while the node can serve its agents' mail.
 #[utoipa::path(get, path = "/readyz", security(()), responses((status = OK, body = str)))]
 async fn check_readiness(State(state): State<Arc<ApiState>>) -> Result<&'static str, HttpError> {
     let cause = match state.run_command(IdentityCommand::GetStatus.into()).await? {
         NodeStatus { ready: true, .. } => return Ok("ok\n"),
+        NodeStatus { is_settled: true, .. } => "no agent can attach without an operator",
         NodeStatus { hub_connected: true, .. } => {
             "agents are waiting to attach, or the disk has stalled"
         }

@@ -64,6 +64,73 @@ fn node_is_not_ready_while_all_its_agents_await_a_notice() {
 }
 
 #[test]
-fn node_is_not_ready_while_one_of_its_agents_awaits_a_notice() {
-    assert!(!get_status_while_awaiting_notice(1).ready, "bug 10.19: ready");
+fn node_is_ready_but_not_settled_while_one_of_its_agents_awaits_a_notice() {
+    let status = get_status_while_awaiting_notice(1);
+    assert_eq!((status.ready, status.is_settled), (true, false));
+    assert!(status.wait_reason.unwrap().contains("only the home hub"));
+}
+
+#[test]
+fn pending_creation_leaves_the_node_ready_also_after_a_restart() {
+    let (mut simulation, alice, bob) = start_with_agents();
+    simulation.stop_host(HUB, StopKind::Kill);
+    simulation.run_for(2 * SECOND);
+    assert_ne!(create_agents(&mut simulation, 1).remove(0).unwrap().state, AgentState::Attached);
+
+    for _ in 0..2 {
+        assert_messages_flow(&mut simulation, &alice, &bob);
+        let status = simulation.get_node_status(0);
+        assert_eq!((status.ready, status.is_settled), (true, false));
+        simulation.restart_host(NODE, StopKind::Kill);
+        simulation.run_for(5 * SECOND);
+    }
+}
+
+#[test]
+fn clone_without_a_usable_agent_is_not_ready() {
+    let (mut simulation, alice, _) = start_with_agents();
+    let clone = super::clones::clone_node(&mut simulation, false);
+    simulation.start_host(Host::Node(clone));
+    simulation.wait_for_state(&alice.on_node(clone), AgentState::NeedsSecret);
+    simulation.run_for(5 * SECOND);
+
+    let status = simulation.get_node_status(clone);
+    assert_eq!((status.ready, status.is_settled), (false, true));
+    assert!(simulation.get_node_status(0).ready);
+}
+
+#[test]
+fn only_the_logins_after_a_start_delay_readiness() {
+    let (mut simulation, alice, bob) = start_with_agents();
+    create_agents(&mut simulation, 1000);
+    assert!(simulation.get_node_status(0).ready);
+    let ids = [alice.id, bob.id];
+    simulation.filter_frames(FrameAction::Drop, move |_, _, frame| {
+        matches!(frame, Frame::Session(SessionFrame::Login(logins))
+            if !logins.iter().any(|login| ids.contains(&login.agent)))
+    });
+
+    for (host, expected) in [(HUB, true), (NODE, false)] {
+        simulation.restart_host(host, StopKind::Kill);
+        assert_messages_flow(&mut simulation, &alice, &bob);
+        let status = simulation.get_node_status(0);
+        assert_eq!((status.ready, status.is_settled), (expected, false), "{host:?}");
+    }
+}
+
+#[test]
+fn name_of_a_retired_agent_is_refused_also_after_a_restore() {
+    let (mut simulation, alice, _) = start_with_agents();
+    let (names, backup) = (vec![alice.name], simulation.take_backup(NODE));
+    let retirement = IdentityCommand::Retire { agents: names.clone(), wait: WAIT };
+    call_for_agent(&mut simulation, 0, retirement).unwrap();
+
+    for _ in 0..2 {
+        let creation = IdentityCommand::Create { names: names.clone(), wait: WAIT };
+        let error = call_for_agent(&mut simulation, 0, creation).unwrap_err();
+        assert_eq!(error.code, ErrorCode::InvalidState);
+        simulation.run_for(5 * SECOND);
+        assert!(simulation.get_node_status(0).ready);
+        simulation.restore_host(NODE, &backup);
+    }
 }

@@ -195,7 +195,7 @@ fn agent_with_work_precedes_the_idle_agents_of_its_node() {
         let acting_primary = find_acting_primary(&mut simulation).unwrap();
         simulation.restart_host(acting_primary, StopKind::Kill);
         simulation.run_for(5 * SECOND);
-        assert!(simulation.get_node_status(0).ready);
+        assert!(simulation.get_node_status(0).is_settled);
     }
 }
 

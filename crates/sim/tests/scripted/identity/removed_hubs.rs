@@ -94,7 +94,8 @@ fn node_whose_agents_left_a_removed_hub_by_name_is_ready_and_regains_them() {
 
     simulation.restart_host(NODE, StopKind::Graceful);
     simulation.run_for(5 * SECOND);
-    assert!(simulation.get_node_status(0).ready);
+    let status = simulation.get_node_status(0);
+    assert!(status.ready && status.is_settled);
 
     simulation.restore_host(NODE, &backup);
     simulation.run_for(WAIT);
