@@ -59,8 +59,9 @@ impl Relay {
         {
             context.suspect_primary(header.sender_hub);
         }
-        if let Destination::Peer(hub) = queue.destination {
-            self.restarts.record_sender(hub, link, now, MIN_PROBE_TIMEOUT);
+        // An acting primary's own nodes must resend after the failback too.
+        if role == LinkRole::Node && header.recipient_hub != context.hub_id {
+            self.restarts.record_sender(header.recipient_hub, link, now, MIN_PROBE_TIMEOUT);
         }
         let arrival =
             Arrival { link, role, transfer, position: self.next_position, received_at: now };
@@ -273,9 +274,10 @@ impl Relay {
         let is_direct = summary.source_hub == summary.sender_hub;
         if was_in_mailbox
             && !is_direct
-            && find_equal_copy(store, &summary, envelope, summary.sender_hub)
-                .is_some_and(|copy| is_newer(&copy))
+            && let Some(copy) = find_equal_copy(store, &summary, envelope, summary.sender_hub)
+            && is_newer(&copy)
         {
+            self.merge_age(context, &copy, &summary);
             return Ok(());
         }
         let copy = backlog::find_copy(store, &summary).or_else(|| {
@@ -287,6 +289,7 @@ impl Relay {
         });
         if let Some(copy) = &copy {
             if copy.position > position || (was_in_mailbox && is_newer(copy)) {
+                self.merge_age(context, copy, &summary);
                 return Ok(());
             }
             summary.stored_at = summary.stored_at.min(copy.summary.stored_at);
@@ -318,6 +321,15 @@ impl Relay {
         }
         self.counters.stored_count += 1;
         Ok(())
+    }
+
+    /// Gives `copy` the age of the `discarded` copy of its envelope, if that has waited longer.
+    fn merge_age(&mut self, context: &mut Context, copy: &StoredCopy, discarded: &EnvelopeSummary) {
+        if discarded.stored_at < copy.summary.stored_at {
+            let summary = EnvelopeSummary { stored_at: discarded.stored_at, ..copy.summary };
+            context.io.store.put(&backlog::QUEUES, &(copy.queue, copy.position), &summary);
+            self.shrunk_queues.insert(copy.queue);
+        }
     }
 
     /// `copy` may withdraw a message that another member of the sender's group has queued. It cannot

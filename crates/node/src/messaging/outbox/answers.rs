@@ -40,7 +40,7 @@ impl Outbox {
                 if let Err(failure) = &mut result {
                     failure.may_have_been_processed |= message.is_expiry_lowered;
                 }
-                stream.record_progress(services.now().monotonic, &mut self.receipt_time);
+                self.record_progress(services.now().monotonic, &stream_key);
                 if follows_task_end {
                     self.record_outcome(services, key, &message, result);
                 } else {
@@ -81,8 +81,8 @@ impl Outbox {
         let Some((key, message)) = find_answered_message(services, header) else { return true };
         let digest = token.compute_digest(header.sender_tip, header.expires_at);
         let is_valid = message.token_digest == Some(digest);
-        if is_valid && let Some(stream) = self.streams.get_mut(&message.build_stream_key(key.0)) {
-            stream.record_progress(services.now().monotonic, &mut self.receipt_time);
+        if is_valid {
+            self.record_progress(services.now().monotonic, &message.build_stream_key(key.0));
             self.finish_message(services, key, &message, Ok(()));
         }
         is_valid
@@ -135,6 +135,14 @@ impl Outbox {
     ) {
         let SentProbe { key, queue, purpose } = probe;
         let stream_key = StreamKey { agent: key.sender, recipient: key.recipient, queue };
+        // The new receipt can overtake this answer.
+        if let (
+            ProbePurpose::LocateFirst | ProbePurpose::LocateLater,
+            TransferAnswer::Located(Location::Missing | Location::Finished),
+        ) = (purpose, answer)
+        {
+            self.record_loss(&stream_key);
+        }
         let Some(stream) = self.streams.get_mut(&stream_key) else { return };
         match (purpose, answer) {
             (ProbePurpose::RequestCredit { .. }, TransferAnswer::Refused(refusal)) => {
@@ -145,9 +153,6 @@ impl Outbox {
                 return self.handle_refusal(services, key, refusal);
             }
             (_, TransferAnswer::Located(location)) => {
-                // The new receipt can overtake this answer.
-                stream.is_loss_suspected |=
-                    matches!(location, Location::Missing | Location::Finished);
                 let message = services.store().get(&PENDING, &(key.sender, key.message_id));
                 if !message.is_some_and(|message| stream.has_passed(&message)) {
                     return;

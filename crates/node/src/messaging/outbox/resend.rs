@@ -108,9 +108,46 @@ impl Outbox {
             if let Some(stream) = self.streams.get_mut(&key) {
                 stream.rewind();
                 (stream.timeouts, stream.delays, stream.is_delayed) = Default::default();
-                (stream.credit, stream.diagnosis) = Default::default();
+                (stream.losses, stream.credit, stream.diagnosis) = Default::default();
                 self.streams.schedule(&key);
             }
+        }
+    }
+
+    /// Handles the receipt of an outcome.
+    pub(super) fn record_progress(&mut self, now: Instant, key: &StreamKey) {
+        let Some(stream) = self.streams.get_mut(key) else { return };
+        let timeout_count = stream.timeouts.failure_count();
+        if let Some(awaited_since) = &mut stream.awaited_since {
+            let earlier_wait = MIN_PROBE_TIMEOUT * timeout_count;
+            let sample = earlier_wait + now.duration_since(std::mem::replace(awaited_since, now));
+            self.receipt_time.add_sample(sample.min(MAX_FIRST_PROBE_TIMEOUT));
+        }
+        (stream.timeouts, stream.losses, stream.delays, stream.diagnosis) = Default::default();
+        if timeout_count > 0 {
+            self.advance_probe_timer(key);
+        }
+    }
+
+    /// Handles a probe that found a lost message or receipt. The timeouts of the wait before that
+    /// loss say nothing about the new copy, so only repeated losses prolong the next one.
+    pub(super) fn record_loss(&mut self, key: &StreamKey) {
+        if let Some(stream) = self.streams.get_mut(key)
+            && !std::mem::replace(&mut stream.is_loss_suspected, true)
+            && stream.timeouts.failure_count() > stream.losses.failure_count()
+        {
+            stream.losses.record_failure(MIN_PROBE_TIMEOUT..=MAX_PROBE_TIMEOUT);
+            stream.timeouts = stream.losses;
+            self.advance_probe_timer(key);
+        }
+    }
+
+    /// Follows a decrease of the stream's backoff, for which its timer can be minutes too late.
+    fn advance_probe_timer(&mut self, key: &StreamKey) {
+        let stream = self.streams.get(key);
+        if let Some(time) = stream.and_then(|stream| stream.compute_probe_time(&self.receipt_time))
+        {
+            self.stream_timers.set_if_earlier(key.clone(), time);
         }
     }
 
@@ -135,15 +172,5 @@ impl Stream {
         let granularity = (((delay - timeout) / 4).as_micros() as u64).next_power_of_two();
         let Instant(deadline) = self.awaited_since? + delay;
         Some(Instant(deadline - deadline % granularity))
-    }
-
-    /// Handles the receipt of an outcome.
-    pub(super) fn record_progress(&mut self, now: Instant, receipt_time: &mut RoundTripEstimator) {
-        if let Some(awaited_since) = &mut self.awaited_since {
-            let earlier_wait = MIN_PROBE_TIMEOUT * self.timeouts.failure_count();
-            let sample = earlier_wait + now.duration_since(std::mem::replace(awaited_since, now));
-            receipt_time.add_sample(sample.min(MAX_FIRST_PROBE_TIMEOUT));
-        }
-        (self.timeouts, self.delays, self.diagnosis) = Default::default();
     }
 }

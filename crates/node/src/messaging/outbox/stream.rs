@@ -68,6 +68,8 @@ pub(super) struct Stream {
     /// Timeouts and delayed resends since the last receipt of an outcome.
     pub timeouts: Backoff,
     pub delays: Backoff,
+    /// The timeouts among those whose probes found a loss.
+    pub losses: Backoff,
     /// One of the last probes found a lost message or receipt, so others are probably lost too.
     pub is_loss_suspected: bool,
     /// With the time at which it was first seen.

@@ -198,3 +198,73 @@ fn former_primary_forwards_its_mailboxes_while_the_sender_is_offline() {
     simulation.run_for(SETTLE_TIME);
     assert_eq!(list_handled_payloads(&simulation, 1), ["0", "1", "2"]);
 }
+
+/// Returns messages whose handlers run, and whose stream's next probe is minutes away.
+fn hold_messages(simulation: &mut Simulation, alice: &Agent, bob: &Agent) -> Vec<MessageIndex> {
+    simulation.set_consumer_mode(1, ConsumerMode::Hold);
+    let messages = send_numbered(simulation, alice, bob, 3);
+    simulation.run_for(Duration::from_mins(10));
+    messages
+}
+
+#[test]
+fn receipt_ends_the_probe_backoff_for_the_rest_of_its_stream() {
+    let (mut simulation, alice, bob) = start_pair();
+    let messages = hold_messages(&mut simulation, &alice, &bob);
+
+    lose_transfers(&mut simulation, ALICE_NODE, EnvelopeKind::Receipt, |index| index == 1);
+    simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+
+    assert_delivered_in_order(&mut simulation, &messages, Duration::from_secs(10));
+}
+
+#[test]
+fn probe_that_finds_a_loss_ends_the_backoff_of_the_earlier_wait() {
+    let (mut simulation, alice, bob) = start_pair();
+    let messages = hold_messages(&mut simulation, &alice, &bob);
+
+    // These are the three original receipts, and the two that the next probes ask for.
+    let receipt_count = intercept_transfers(
+        &mut simulation,
+        ALICE_NODE,
+        EnvelopeKind::Receipt,
+        |index, transfer| {
+            if index < 5 {
+                transfer.envelope.header.sender = zoweave_protocol::AgentId::MIN;
+            }
+        },
+    );
+    simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+    assert!(simulation.run_until(Duration::from_mins(5), |_| receipt_count.get() == 5));
+
+    assert_delivered_in_order(&mut simulation, &messages, Duration::from_secs(10));
+}
+
+#[test]
+fn failback_makes_the_acting_primarys_own_nodes_resend() {
+    // Each cosigner has a sender, so one of them is at the acting primary.
+    let node_hubs = vec![0, 1, 2, 3, 4, 5];
+    let mut simulation = Simulation::start(Options { node_hubs, ..Options::default() });
+    let agents = Vec::from_iter((0..6).map(|node| simulation.create_agent(node, "agent")));
+    simulation.run_for(Duration::from_secs(2));
+    simulation.stop_host(BOB_HUB, StopKind::Kill);
+    simulation.run_for(Duration::from_secs(5));
+    simulation.set_consumer_mode(1, ConsumerMode::Hold);
+    let messages =
+        [0, 2, 3, 4, 5].map(|node| simulation.send_message(&agents[node], &agents[1], "held"));
+    simulation.run_for(Duration::from_mins(10));
+    // The receipts stay in the buffers of an overloaded link until the failback closes it.
+    simulation.filter_frames(FrameAction::Drop, |sender, _, frame| {
+        sender == BOB_NODE && matches!(frame, Frame::Relay(RelayFrame::Transfer(_)))
+    });
+    simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+    simulation.run_for(Duration::from_secs(2));
+    simulation.clear_frame_filter();
+
+    let start = simulation.now();
+    simulation.start_host(BOB_HUB);
+
+    messages.into_iter().for_each(|message| simulation.assert_delivered(message));
+    let elapsed = simulation.now().duration_since(start);
+    assert!(elapsed < Duration::from_secs(5), "the outcomes took {elapsed:?} of virtual time");
+}
