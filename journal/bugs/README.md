@@ -342,3 +342,4 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [54.3](54.3-readiness-ignores-mail.md) A node's readiness does not say whether it serves mail
 - [54.4](54.4-creation-returns-retired-agent.md) Creating an agent under a retired name succeeds
 - [54.5](54.5-lost-receipt-delays-outcome.md) A lost receipt delays an outcome for minutes
+- [54.6](54.6-false-reports-after-failover.md) A failover causes false reports in the console

@@ -7,7 +7,16 @@ import signal
 import pytest
 from playwright.sync_api import Locator, Page, expect
 
-from deployment import MARKUP, Deployment, open_console, read_metrics, restore_old_state, send_text
+from deployment import (
+    MARKUP,
+    OPERATORS,
+    Deployment,
+    call_node,
+    open_console,
+    read_metrics,
+    restore_old_state,
+    send_text,
+)
 from federation import Node, reserve_port, run_zoweave, wait_until
 
 VIEWS = ["Overview", "Groups", "Peers", "Mailboxes", "Agents", "Invitations", "Alerts", "Duplicity"]
@@ -67,6 +76,7 @@ def test_views_show_live_data(deployment: Deployment, page: Page) -> None:
     expect(page.locator("tbody tr")).to_have_count(50)
     page.get_by_role("link", name="Next page").press("Enter")
     expect(page.get_by_role("link", name="First page")).to_be_visible()
+    expect(page.locator("tbody tr").first).to_be_in_viewport()
     page.keyboard.press("Enter")
     expect(page.locator("tbody tr")).to_have_count(10)
     page.get_by_role("searchbox").fill(MARKUP)
@@ -86,6 +96,13 @@ def test_views_show_live_data(deployment: Deployment, page: Page) -> None:
         open_view(page, title)
         expect(page.locator(".content .banner")).to_have_count(0)
         assert page.evaluate("document.documentElement.scrollWidth") <= 360, title
+        for table in page.locator(".table").all():
+            assert table.evaluate("table => table.scrollWidth <= table.clientWidth"), title
+    open_view(page, "Mailboxes")
+    for heading in ["Oldest", "Size"]:
+        cell = page.locator(f"td[data-heading='{heading}']")
+        cell.evaluate("cell => scrollBy(0, cell.getBoundingClientRect().top)")
+        expect(cell).to_be_in_viewport(ratio=0.9)
 
 
 def test_hub_restore_shows_its_progress(deployment: Deployment, page: Page) -> None:
@@ -193,3 +210,16 @@ def test_an_address_never_shows_another_agent(
         expect(page.locator(".page-header .badge")).to_have_text("Disconnected")
     page.go_back()
     expect(page.locator(".content .empty-state")).to_contain_text("No data yet")
+
+
+def test_acting_primary_says_that_it_serves_an_agent(deployment: Deployment, page: Page) -> None:
+    node, address = deployment.start_node(0, "alice")
+    deployment.hubs[0].kill()
+    wait_until(lambda: call_node(node, "status").get("acting_primary"))
+    acting_primary = list(OPERATORS).index(call_node(node, "status")["acting_primary"])
+    open_console(page, deployment.hubs[acting_primary])
+    open_view(page, "Agents")
+    page.get_by_role("searchbox").fill(address)
+    page.get_by_role("button", name="Look up").click()
+    expect(find_statistic(page, "Status")).to_have_text("Served here")
+    expect(page.locator(".content .banner")).to_contain_text("More mail may wait at oslo")

@@ -188,7 +188,8 @@ impl Context<'_> {
         link: LinkId,
         detail: String,
     ) {
-        let invitation = self.links.get_invitation(link);
+        let home = self.links.get_node_home(link);
+        let invitation = home.and_then(|home| self.links.get_invitation_from(home, link));
         self.alerts.raise_for_invitation(self.io, kind, Some(agent), invitation, detail);
     }
 

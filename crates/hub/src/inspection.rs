@@ -156,9 +156,11 @@ impl Inspector<'_> {
         let id = key_state.agent;
         let is_attached = self.sessions.get_attached_link(id).is_some();
         let primary = self.context.get_primary(key_state.home_hub);
+        let group =
+            if primary == self.context.hub_id { key_state.home_hub } else { self.context.hub_id };
         AgentSummary {
             id,
-            status: match self.witness.get_agent_status(self.context, self.context.hub_id, id) {
+            status: match self.witness.get_agent_status(self.context, group, id) {
                 AgentStatus::Unknown => "unknown",
                 AgentStatus::Withheld => "withheld",
                 AgentStatus::Unverifiable => "unverifiable",

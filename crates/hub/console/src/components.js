@@ -108,8 +108,8 @@ export function renderTable(rows, columns) {
     html(
       "tr",
       {},
-      ...columns.map(([, renderCell, className]) =>
-        html("td", { class: className ?? false }, renderCell(row)),
+      ...columns.map(([heading, renderCell, className]) =>
+        html("td", { class: className ?? false, "data-heading": heading }, renderCell(row)),
       ),
     ),
   );

@@ -20,6 +20,8 @@ let statusError = null;
 let renderCount = 0;
 /** @type {string | null} The fragment to which the shown content belongs. */
 let shownFragment = null;
+/** The fragment to which the scroll position belongs. */
+let scrolledFragment = location.hash;
 
 async function refreshPage() {
   if (hasToken()) {
@@ -46,6 +48,10 @@ async function renderPage() {
   /** @param {Child[]} [content] Absent if the hub has not answered. */
   const showContent = (content) => {
     if (renderNumber !== renderCount) return;
+    if (content && scrolledFragment !== fragment) {
+      scrolledFragment = fragment;
+      scrollTo(0, 0);
+    }
     shownFragment = content || shownFragment === fragment ? fragment : null;
     document.title = `${view.title} · ${status?.name ?? "Zoweave"}`;
     const shell = renderShell(view, status, failure, content ?? copyShownContent(view));

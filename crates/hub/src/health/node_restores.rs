@@ -26,16 +26,21 @@ impl NodeRestoreAlerts {
     pub fn handle_event(&mut self, context: &mut Context, witness: &Witness, event: &Event) {
         let now = context.io.now.monotonic;
         // A node sends its rotation to every cosigner, so an acting primary may hear it from another.
+        // The home hub hears of one during its absence from its cosigners. A whole log from them
+        // instead means that the hub has lost its data.
         if let Event::LogExtended { agent, home, ref events, source } = *event
+            && let Some(rotation) =
+                events.iter().rfind(|event| is_recovery_rotation_at_hub(event, home))
             && match home == context.hub_id {
-                true => source == LogSource::Local,
+                true => {
+                    source == LogSource::Local
+                        || (!rotation.has_receipt() && events[0].sequence_number() > 0)
+                }
                 false => {
                     witness.is_primary(home)
                         && (source != LogSource::CatchUp || witness.is_current_in(home))
                 }
             }
-            && let Some(rotation) =
-                events.iter().find(|event| is_recovery_rotation_at_hub(event, home))
             && let Some((_, Some(invitation))) = witness.find_invitation(context, agent, home)
             && self.next_alert_times.get(&invitation).is_none_or(|time| *time <= now)
             && rotation.verify_statement().is_some()
@@ -43,7 +48,8 @@ impl NodeRestoreAlerts {
             self.next_alert_times.retain(|_, time| *time > now);
             self.next_alert_times.insert(invitation, now + ALERT_INTERVAL);
             let node = match home == context.hub_id {
-                true => "a node".to_owned(),
+                true if source == LogSource::Local => "a node".to_owned(),
+                true => "the cosigners report that a node".to_owned(),
                 false => format!("a node of {}", context.federation.format_hub_name(home)),
             };
             let detail = format!(

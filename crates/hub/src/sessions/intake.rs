@@ -39,6 +39,8 @@ pub(super) struct PendingLogin {
     /// Whether the login's entry was passed to the session log.
     pub is_entry_appended: bool,
     pub invitation: InvitationId,
+    /// The key of the node's limits. At an acting primary several invitations share one.
+    account: InvitationId,
     binding: Digest,
     _charge: Charge,
 }
@@ -72,11 +74,15 @@ impl Sessions {
                 liveness_probe_number: None,
                 is_tip_witnessed: false,
                 binding: node.binding,
-                invitation: node.invitation,
+                invitation: context
+                    .links
+                    .get_invitation_from(node.home, link)
+                    .unwrap_or(node.invitation),
+                account: node.invitation,
                 _charge: charge,
             };
             self.unverified_logins
-                .push((pending.invitation, claims_emergency(&pending.login)), pending);
+                .push((pending.account, claims_emergency(&pending.login)), pending);
         }
     }
 
@@ -168,7 +174,7 @@ impl Sessions {
             {
                 return Err(LoginRefusal::DiskFull);
             }
-            return self.limiter.admit_creation(context, pending.home, pending.invitation);
+            return self.limiter.admit_creation(context, pending.home, pending.account);
         };
         let stored = entry.key_state.tip.sequence_number;
         let event_count =
@@ -180,7 +186,7 @@ impl Sessions {
         {
             return Ok(());
         }
-        self.limiter.admit_rotations(context, pending.home, pending.invitation, event_count)
+        self.limiter.admit_rotations(context, pending.home, pending.account, event_count)
     }
 
     fn add_waiting_login(&mut self, pending: PendingLogin) {

@@ -10,6 +10,7 @@ mod federation_changes;
 mod former_cosigners;
 mod health;
 mod identity;
+mod inspection;
 mod keys;
 mod limits;
 mod links;

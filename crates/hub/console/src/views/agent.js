@@ -1,8 +1,9 @@
-/** @import { AgentHistory, KeyEvent, Label, View } from "../types.js" */
+/** @import { AgentHistory, KeyEvent, Label, Status, View } from "../types.js" */
 import { ApiError, fetchJson } from "../api.js";
 import {
   buildAgentUrl,
   renderBadge,
+  renderBanner,
   renderCard,
   renderEmptyState,
   renderPagination,
@@ -32,7 +33,7 @@ export const agentView = {
       return renderHistory(
         await fetchJson(`agents/${encodeURIComponent(id)}${query}`, 2000),
         query !== "",
-        status.time,
+        status,
       );
     } catch (error) {
       if (!(error instanceof ApiError && [400, 404].includes(error.status))) throw error;
@@ -54,14 +55,25 @@ export const agentView = {
 /**
  * @param {AgentHistory} agent
  * @param {boolean} isLaterPage
- * @param {number} now
+ * @param {Status} status
  */
-function renderHistory(agent, isLaterPage, now) {
+function renderHistory(agent, isLaterPage, { name: hubName, time: now }) {
   const oldestShown = agent.events.at(-1)?.sequence_number ?? 0;
   const url = buildAgentUrl(agent.id);
+  const isGuest = agent.primary_hub === hubName && agent.home_hub !== hubName;
   return [
+    isGuest &&
+      renderBanner(
+        "warning",
+        `This hub serves the agent while ${agent.home_hub} is away`,
+        `More mail may wait at ${agent.home_hub}. The count and the age below cover only this hub.`,
+      ),
     renderStatistics([
-      ["Status", AGENT_LABELS[agent.status].text, describeSession(agent).text],
+      [
+        "Status",
+        isGuest && agent.status === "active" ? "Served here" : AGENT_LABELS[agent.status].text,
+        describeSession(agent).text,
+      ],
       ["Home hub", agent.home_hub, "Named by the latest event"],
       ["Rotations", formatCount(agent.tip.sequence_number), "Since the inception"],
       agent.is_attached === null && agent.mailbox.envelope_count === 0
