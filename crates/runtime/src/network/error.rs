@@ -7,7 +7,7 @@ use zoweave_protocol::InvitationId;
 use zoweave_protocol::codec::DecodeError;
 use zoweave_protocol::wire::LinkError;
 
-use super::tls::{UPGRADE_STEP, WIRE_PROTOCOLS};
+use super::tls::WIRE_PROTOCOL;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConnectionError {
@@ -19,7 +19,9 @@ pub enum ConnectionError {
     Connect { address: String, error: std::io::Error },
     #[error("the TLS handshake did not complete within {0:?}")]
     HandshakeTimeout(Duration),
-    #[error("the peer supports none of the wire versions {WIRE_PROTOCOLS:?}; {UPGRADE_STEP}")]
+    #[error(
+        "the peer does not support wire version {WIRE_PROTOCOL}; upgrade it as docs/runbooks/upgrade.md describes"
+    )]
     NoCommonWireVersion,
     #[error("transit hub {address}: {error}")]
     Transit { address: String, error: Box<Self> },

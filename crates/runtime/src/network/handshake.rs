@@ -8,18 +8,16 @@ use std::time::Duration;
 use rustls::AlertDescription;
 use rustls::pki_types::ServerName;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
-use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
-use zoweave_protocol::wire::{Lane, TunnelFrame};
-use zoweave_protocol::{PublicKey, SigningKey, codec};
+use tokio_rustls::{TlsAcceptor, TlsConnector, client};
+use zoweave_protocol::wire::TunnelFrame;
+use zoweave_protocol::{PublicKey, SigningKey};
 
-use super::chunk::SendQueue;
 use super::connector::{configure_socket, connect_socket, parse_host};
 use super::error::ConnectionError;
-use super::tls::{self, RETIRED_WIRE_PROTOCOL, UPGRADE_STEP};
+use super::tls;
 use super::tunnel::request_tunnel;
 use crate::machine::Transit;
 
@@ -68,13 +66,7 @@ pub async fn establish_session(
             let socket = TcpStream::from_std(socket)?;
             configure_socket(&socket)?;
             let handshake = TlsAcceptor::from(config).accept(socket);
-            let stream = run_handshake(handshake).await?;
-            if stream.get_ref().1.alpn_protocol() == Some(RETIRED_WIRE_PROTOCOL.as_bytes()) {
-                // The link ends with the same error whether or not the peer reads the frame.
-                let _ = timeout(HANDSHAKE_TIMEOUT, send_upgrade_step(stream)).await;
-                return Err(ConnectionError::NoCommonWireVersion);
-            }
-            let (socket, session) = stream.into_inner();
+            let (socket, session) = run_handshake(handshake).await?.into_inner();
             (socket, session.into())
         }
     };
@@ -115,18 +107,6 @@ async fn start_client_session(
     Ok(stream)
 }
 
-/// Sends the `Error` frame of the retired wire version, which its peers log and show in their status.
-async fn send_upgrade_step(mut stream: server::TlsStream<TcpStream>) -> std::io::Result<u64> {
-    const ERROR_FRAME_INDEX: u8 = 1;
-    let message =
-        format!("this hub no longer supports wire version {RETIRED_WIRE_PROTOCOL}; {UPGRADE_STEP}");
-    let mut queue = SendQueue::default();
-    queue.push(Lane::Control, codec::encode(&(ERROR_FRAME_INDEX, message)).into());
-    stream.write_all(&queue.take_chunks(usize::MAX)).await?;
-    stream.shutdown().await?;
-    tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
-}
-
 /// Polls `handshake` only with a permit, so that a burst of them waits outside the run queue.
 /// No permit is held while waiting for the peer.
 async fn run_handshake<T>(
@@ -162,18 +142,18 @@ mod tests {
     use tokio::io::AsyncReadExt;
 
     use super::*;
-    use crate::network::WIRE_PROTOCOLS;
+    use crate::network::tls::WIRE_PROTOCOL;
 
-    /// Returns the server's session, and the bytes that the client received before the close.
+    /// Returns the server's session, and the client's result.
     async fn connect_pair(
-        server_versions: Option<&[&str]>,
+        server_versions: &[&str],
         client_versions: &[&str],
-    ) -> (Result<rustls::Connection, ConnectionError>, Result<Vec<u8>, ConnectionError>) {
+    ) -> (Result<rustls::Connection, ConnectionError>, Result<(), ConnectionError>) {
         let key = SigningKey::from_seed([1; 32]);
         let mut server = tls::build_server_config(&key);
         let mut client = tls::build_client_config(key.public_key(), None);
         let encode_versions = |names: &[&str]| names.iter().map(|name| Vec::from(*name)).collect();
-        server.alpn_protocols = server_versions.map_or(server.alpn_protocols, encode_versions);
+        server.alpn_protocols = encode_versions(server_versions);
         client.alpn_protocols = encode_versions(client_versions);
 
         let listener = tokio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
@@ -184,47 +164,30 @@ mod tests {
         let dial = async {
             let socket = TcpStream::connect(listener.local_addr()?).await?;
             let mut stream = start_client_session(socket, "hub.example:7410", client).await?;
-            let mut bytes = Vec::new();
             // An accepted link is dropped without a TLS close.
-            let _ = stream.read_to_end(&mut bytes).await;
-            Ok(bytes)
+            let _ = stream.read_to_end(&mut Vec::new()).await;
+            Ok(())
         };
         tokio::join!(accept, dial)
     }
 
     #[tokio::test]
-    async fn peers_select_the_highest_common_wire_version() {
-        let (old, both, new) =
-            (&["zoweave/2"][..], &["zoweave/3", "zoweave/2"][..], &["zoweave/3"][..]);
-        for (server, client, expected) in [
-            (old, both, Some("zoweave/2")),
-            (both, old, Some("zoweave/2")),
-            (both, both, Some("zoweave/3")),
-            (old, new, None),
-            (old, &[], None),
-        ] {
-            let actual = match connect_pair(Some(server), client).await.0 {
-                Err(ConnectionError::NoCommonWireVersion) => None,
-                result => Some(result.unwrap().alpn_protocol().unwrap().to_vec()),
-            };
-            assert_eq!(actual, expected.map(Vec::from), "{server:?} {client:?}");
+    async fn peer_of_another_wire_version_is_refused_with_the_upgrade_step() {
+        for versions in [&["zoweave/1"][..], &["zoweave/3"], &[]] {
+            let errors = [
+                connect_pair(&[WIRE_PROTOCOL], versions).await.0.unwrap_err(),
+                connect_pair(&["zoweave/3"], &[WIRE_PROTOCOL]).await.1.unwrap_err(),
+            ];
+            for message in errors.map(|error| error.to_string()) {
+                assert!(message.contains("upgrade.md"), "{versions:?}: {message}");
+            }
         }
     }
 
     #[tokio::test]
-    async fn dialer_of_either_wire_version_gets_the_upgrade_step() {
-        let (session, bytes) = connect_pair(None, &[RETIRED_WIRE_PROTOCOL]).await;
-        assert!(matches!(session, Err(ConnectionError::NoCommonWireVersion)));
-        let (frame_index, message): (u8, String) = codec::decode(&bytes.unwrap()[3..]).unwrap();
-        assert!(frame_index == 1 && message.ends_with(UPGRADE_STEP), "{message}");
-
-        let (_, result) = connect_pair(Some(&[RETIRED_WIRE_PROTOCOL]), WIRE_PROTOCOLS).await;
-        assert!(result.unwrap_err().to_string().ends_with(UPGRADE_STEP));
-    }
-
-    #[tokio::test]
     async fn client_sends_the_server_name_and_a_post_quantum_key_share() {
-        let (Ok(rustls::Connection::Server(session)), _) = connect_pair(None, WIRE_PROTOCOLS).await
+        let (Ok(rustls::Connection::Server(session)), _) =
+            connect_pair(&[WIRE_PROTOCOL], &[WIRE_PROTOCOL]).await
         else {
             panic!("the handshake failed");
         };

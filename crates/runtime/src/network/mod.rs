@@ -35,7 +35,6 @@ pub use self::liveness::{
     KEEPALIVE_INTERVAL, MAX_SILENT_INTERVALS, PASSIVE_KEEPALIVE_INTERVALS, STALL_MARGIN,
 };
 use self::queue::{EventQueue, LinkEvent, LinkEventKind, Priority, SharedLink};
-pub use self::tls::WIRE_PROTOCOLS;
 use self::tunnel::{ByteLimiter, Forwarding};
 use crate::descriptors::DescriptorBudget;
 use crate::machine::{Liveness, Transit};

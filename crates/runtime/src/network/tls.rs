@@ -1,7 +1,7 @@
 //! TLS 1.3 with raw Ed25519 public keys (RFC 7250) instead of certificates.
 //!
 //! The dialer pins the server's key. The server accepts any client key, or none, and reports the
-//! key that was proved; the machine decides what that key may do. ALPN selects the wire version.
+//! key that was proved; the machine decides what that key may do. ALPN checks the wire version.
 
 use std::sync::{Arc, LazyLock};
 
@@ -19,13 +19,8 @@ use rustls::{
 use zoweave_protocol::crypto::Verify;
 use zoweave_protocol::{Digest, PublicKey, Signature, SigningKey};
 
-/// The supported wire versions, highest first. The server picks the first that the client offers.
-pub const WIRE_PROTOCOLS: &[&str] = &["zoweave/4"];
-/// A server completes a handshake for this version only to send [`UPGRADE_STEP`]. Dialers of later
-/// versions print it themselves.
-pub const RETIRED_WIRE_PROTOCOL: &str = "zoweave/1";
-pub const UPGRADE_STEP: &str = "remove dead hubs from the federation, then upgrade every hub and node \
-    within message_ttl, as docs/runbooks/upgrade.md describes; mail waits meanwhile";
+/// The wire version's ALPN name. Later releases keep it, and announce capabilities instead.
+pub const WIRE_PROTOCOL: &str = "zoweave/4";
 
 /// The DER encoding of an Ed25519 SubjectPublicKeyInfo up to the key itself (RFC 8410).
 const SUBJECT_PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -47,8 +42,7 @@ pub fn build_server_config(key: &SigningKey) -> ServerConfig {
         .expect("the provider supports TLS 1.3")
         .with_client_cert_verifier(Arc::new(AnyClientKey))
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(certify_key(key))));
-    config.alpn_protocols = build_alpn_protocols();
-    config.alpn_protocols.push(RETIRED_WIRE_PROTOCOL.into());
+    config.alpn_protocols = vec![WIRE_PROTOCOL.into()];
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
     config
@@ -61,7 +55,7 @@ pub fn build_client_config(server_key: PublicKey, client_key: Option<&SigningKey
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(PinnedServerKey(server_key)))
         .with_client_cert_resolver(Arc::new(OptionalClientKey(client_key.map(certify_key))));
-    config.alpn_protocols = build_alpn_protocols();
+    config.alpn_protocols = vec![WIRE_PROTOCOL.into()];
     config.resumption = Resumption::disabled();
     config
 }
@@ -73,10 +67,6 @@ pub fn get_peer_key(connection: &rustls::Connection) -> Option<PublicKey> {
 
 pub fn export_binding(connection: &rustls::Connection) -> Result<Digest, Error> {
     connection.export_keying_material([0; 32], EXPORTER_LABEL, None).map(Digest)
-}
-
-fn build_alpn_protocols() -> Vec<Vec<u8>> {
-    WIRE_PROTOCOLS.iter().map(|name| name.as_bytes().to_vec()).collect()
 }
 
 fn certify_key(key: &SigningKey) -> Arc<CertifiedKey> {
