@@ -42,7 +42,11 @@ impl Fixture {
         let open_link = async |invitation| {
             let mut link =
                 ClientLink::connect(&self.hub().address, self.hub().id.public_key(), None).await?;
-            link.send(SessionFrame::Join { invitation, process_id: ProcessId(rand::random()) });
+            link.send(SessionFrame::Join {
+                invitation,
+                process_id: ProcessId(rand::random()),
+                capabilities: Default::default(),
+            });
             while receive_frame(&mut link).await? != SessionFrame::Joined.into() {}
             Ok(link)
         };

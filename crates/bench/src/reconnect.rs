@@ -85,7 +85,7 @@ impl Client {
         let Self { invitation, process_id, key, login } = self;
         let mut link = ClientLink::connect(&hub.address, hub.id.public_key(), None).await?;
         let proof = KeyProof::new(&key, link.binding(), login.agent, login.tip);
-        link.send(SessionFrame::Join { invitation, process_id });
+        link.send(SessionFrame::Join { invitation, process_id, capabilities: Default::default() });
         link.send(SessionFrame::Login(vec![Login { proof, ..login }]));
         loop {
             if let Frame::Session(SessionFrame::LoginReplies(replies)) =

@@ -24,6 +24,11 @@ impl Output {
     }
 }
 
+pub fn format_capabilities(numbers: &[u32]) -> String {
+    let texts = Vec::from_iter(numbers.iter().map(u32::to_string));
+    if texts.is_empty() { "none".to_owned() } else { texts.join(" ") }
+}
+
 pub fn format_link_state(is_connected: bool, transit_hub: Option<&str>) -> String {
     match transit_hub {
         _ if !is_connected => "not connected".to_owned(),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use zoweave_protocol::wire::LinkError;
+use zoweave_protocol::wire::{Capabilities, LinkError};
 use zoweave_protocol::{
     AgentId, AlertKind, Federation, HubId, InvitationId, ProcessId, Settings, SigningKey,
 };
@@ -50,6 +50,8 @@ pub struct HubConfig {
     pub health_check_interval: Duration,
     /// The data directory's creation time since the Unix epoch, if its file system records one.
     pub directory_created_at: Option<Duration>,
+    /// What the process announces. Only simulations of other releases change it.
+    pub capabilities: Capabilities,
 }
 
 impl HubConfig {
@@ -77,6 +79,7 @@ impl HubConfig {
             rotation_quota_bytes: ROTATION_QUOTA_BYTES,
             health_check_interval: HEALTH_CHECK_INTERVAL,
             directory_created_at: None,
+            capabilities: Capabilities::SUPPORTED,
         }
     }
 }

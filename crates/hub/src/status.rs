@@ -24,6 +24,8 @@ pub struct HubStatus {
     pub name: String,
     pub id: HubId,
     pub version: String,
+    #[serde(default)]
+    pub capabilities: CapabilityStatus,
     pub process_id: ProcessId,
     pub time: Timestamp,
     pub federation_version: u32,
@@ -61,6 +63,16 @@ pub struct HubStatus {
     pub driver: DriverStatistics,
 }
 
+/// Each list has the numbers of protocol capabilities.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct CapabilityStatus {
+    pub own: Vec<u32>,
+    /// What all members have, for each group of this hub, by the name of its home hub.
+    pub groups: BTreeMap<String, Vec<u32>>,
+    /// What this hub and all its connected nodes have.
+    pub nodes: Vec<u32>,
+}
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct PeerInfo {
     pub name: String,
@@ -80,6 +92,9 @@ pub struct PeerInfo {
     pub is_unreachable: bool,
     /// The peer's clock minus this hub's, when a link last opened.
     pub clock_offset_ms: Option<i64>,
+    /// The numbers of the capabilities that the peer last announced.
+    #[serde(default)]
+    pub capabilities: Vec<u32>,
     /// How long the peer last took to cosign a round or to acknowledge an envelope. Absent once it
     /// no longer answers.
     pub lag_ms: Option<f64>,
@@ -111,6 +126,21 @@ impl Context<'_> {
     }
 }
 
+impl CapabilityStatus {
+    fn collect(context: &Context) -> Self {
+        let groups = context.federation.groups().filter(|group| group.contains(context.hub_id));
+        let describe_group = |group: &Group| {
+            let numbers = context.compute_group_capabilities(group).list_numbers();
+            (context.federation.format_hub_name(group.home), numbers)
+        };
+        Self {
+            own: context.config.capabilities.list_numbers(),
+            groups: groups.map(describe_group).collect(),
+            nodes: context.compute_node_capabilities().list_numbers(),
+        }
+    }
+}
+
 impl HubStatus {
     pub(crate) fn collect(context: &Context, components: &Components) -> Self {
         let Components { witness, broadcast, sessions, relay, .. } = components;
@@ -123,6 +153,7 @@ impl HubStatus {
             name: context.federation.format_hub_name(context.hub_id),
             id: context.hub_id,
             version: env!("CARGO_PKG_VERSION").to_owned(),
+            capabilities: CapabilityStatus::collect(context),
             process_id: context.process_id,
             time: context.io.now.wall,
             federation_version: context.federation.version(),
@@ -209,6 +240,7 @@ pub(crate) fn describe_peers(
                     .and_then(|link| Some(context.federation.format_hub_name(link.transit_hub?))),
                 is_unreachable: components.health.is_unreachable(entry.id),
                 clock_offset_ms: link.and_then(|link| link.clock_offset_ms),
+                capabilities: context.links.get_hub_capabilities(entry.id).list_numbers(),
                 lag_ms: lag.map(|lag| lag.as_micros() as f64 / 1e3),
             }
         })

@@ -5,6 +5,7 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use zoweave_client::types::EventData;
+use zoweave_protocol::wire::Capabilities;
 use zoweave_protocol::{
     AgentId, AlertKind, ExpectedNotice, Federation, HubId, Invitation, Notice, NoticeError,
     NoticeVerifier, ProcessId, Settings,
@@ -38,6 +39,8 @@ pub struct NodeConfig {
     pub agents_per_link: NonZeroUsize,
     /// How many unfinished messages an agent's inbox takes before it leaves the rest at the hub.
     pub inbox_capacity: u64,
+    /// What the process announces. Only simulations of other releases change it.
+    pub capabilities: Capabilities,
 }
 
 impl NodeConfig {
@@ -56,6 +59,7 @@ impl NodeConfig {
             access_journal: Arc::new(MemoryJournal::default()),
             agents_per_link: NonZeroUsize::MAX,
             inbox_capacity: DEFAULT_INBOX_CAPACITY,
+            capabilities: Capabilities::SUPPORTED,
         }
     }
 

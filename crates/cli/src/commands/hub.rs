@@ -199,17 +199,19 @@ fn format_status(status: &HubStatus) -> String {
     let summary = [
         ("hub", format!("{} ({})", status.name, status.id)),
         ("version", status.version.clone()),
+        ("capabilities", describe_capabilities(status)),
         ("state", status.describe_readiness()),
         ("disk is full", status.is_disk_full.to_string()),
         ("federation version", status.federation_version.to_string()),
         ("alerts", status.alert_count.to_string()),
     ];
-    let header = ["PEER", "COSIGNER", "LINK", "CLOCK OFFSET"];
+    let header = ["PEER", "COSIGNER", "LINK", "CAPABILITIES", "CLOCK OFFSET"];
     let peers = status.peers.iter().map(|peer| {
         [
             peer.name.clone(),
             if peer.is_cosigner { "yes" } else { "no" }.to_owned(),
             crate::output::format_link_state(peer.is_connected, peer.transit_hub.as_deref()),
+            crate::output::format_capabilities(&peer.capabilities),
             peer.clock_offset_ms.map(|offset| format!("{offset} ms")).unwrap_or_default(),
         ]
     });
@@ -220,4 +222,12 @@ fn format_status(status: &HubStatus) -> String {
     let rows = summary.into_iter().chain(findings);
     let summary = format_table(rows.map(|(label, value)| [label.to_owned(), value]));
     format!("{summary}\n\n{}", format_rows(header, peers))
+}
+
+fn describe_capabilities(status: &HubStatus) -> String {
+    let capabilities = &status.capabilities;
+    let group = capabilities.groups.get(&status.name).map_or(&[][..], Vec::as_slice);
+    let [own, group, nodes] =
+        [&capabilities.own, group, &capabilities.nodes].map(crate::output::format_capabilities);
+    format!("{own} (whole group: {group}; all nodes: {nodes})")
 }

@@ -148,6 +148,8 @@ fn format_status(status: &NodeStatus) -> String {
     let summary = [
         ("hub", format!("{}{} ({link_state})", status.hub, failover.unwrap_or_default())),
         ("version", status.version.clone()),
+        ("capabilities", crate::output::format_capabilities(&status.capabilities)),
+        ("capabilities of the hub", crate::output::format_capabilities(&status.hub_capabilities)),
         ("ready", status.ready.to_string()),
         ("disk is full", status.is_disk_full.to_string()),
         ("has rotation secret", status.has_rotation_secret.to_string()),

@@ -97,7 +97,12 @@ pub async fn inject_envelope(
     envelope: Envelope,
 ) -> Result<()> {
     let mut link = ClientLink::connect(&hub.address, hub.id.public_key(), Some(hub_key)).await?;
-    link.send(Hello { process_id, federation_version: 1, sent_at: SystemTime::now().into() });
+    link.send(Hello {
+        process_id,
+        federation_version: 1,
+        sent_at: SystemTime::now().into(),
+        capabilities: Default::default(),
+    });
     link.send(RelayFrame::Transfer(vec![Transfer::new(0, envelope)]));
     loop {
         match tokio::time::timeout(WAIT_TIMEOUT, link.receive()).await?? {

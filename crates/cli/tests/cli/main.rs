@@ -2,6 +2,7 @@
 
 mod a2a_outages;
 mod backup;
+mod capabilities;
 mod client_commands;
 mod demo;
 mod detached_tasks;

@@ -13,6 +13,12 @@ pub const ROTATION_SECRET_HEADER: &str = "zoweave-rotation-secret";
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NodeStatus {
     pub version: String,
+    /// The numbers of the protocol capabilities that the node announces.
+    #[serde(default)]
+    pub capabilities: Vec<u32>,
+    /// Those that its serving hub has announced, while it is connected.
+    #[serde(default)]
+    pub hub_capabilities: Vec<u32>,
     pub process_id: ProcessId,
     /// The home hub's name.
     pub hub: String,

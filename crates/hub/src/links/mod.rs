@@ -7,12 +7,12 @@
 mod transit;
 mod warm;
 
-use std::ops::RangeInclusive;
+use std::ops::{BitAnd, RangeInclusive};
 use std::time::Duration;
 
 use zoweave_protocol::collections::HashMap;
-use zoweave_protocol::wire::{EarlyFrame, Hello, LinkError};
-use zoweave_protocol::{Frame, HubId, Instant, InvitationId, ProcessId, PublicKey, codec};
+use zoweave_protocol::wire::{Capabilities, EarlyFrame, Hello, LinkError};
+use zoweave_protocol::{Frame, Group, HubId, Instant, InvitationId, ProcessId, PublicKey, codec};
 use zoweave_runtime::Io;
 use zoweave_runtime::dialer::{Destination, Dialer, Route};
 use zoweave_runtime::machine::{LinkId, LinkStatus, Liveness};
@@ -98,6 +98,8 @@ struct Peer {
     connected_process: Option<ProcessId>,
     /// The peer's clock minus this hub's at the last hello, network delay included.
     clock_offset_ms: Option<i64>,
+    /// From the last hello. It outlasts the link, so that an outage takes nothing from a group.
+    capabilities: Capabilities,
 }
 
 #[derive(Default, Clone, Copy, PartialEq, Eq)]
@@ -182,6 +184,11 @@ impl Links {
         self.peers.get(&hub)?.dialer.round_trip()
     }
 
+    /// Returns what `hub` last announced to this process, which is nothing before its first hello.
+    pub fn get_hub_capabilities(&self, hub: HubId) -> Capabilities {
+        self.peers.get(&hub).map_or(Capabilities::NONE, |peer| peer.capabilities)
+    }
+
     /// Returns whether the last direct dial to `hub` found no process, and no hello has followed.
     pub fn is_refused(&self, hub: HubId) -> bool {
         self.peers
@@ -264,6 +271,22 @@ impl Context<'_> {
         None
     }
 
+    /// Returns the capabilities that this hub and all other members of `group` have.
+    pub fn compute_group_capabilities(&self, group: &Group) -> Capabilities {
+        (group.members().filter(|member| *member != self.hub_id))
+            .map(|member| self.links.get_hub_capabilities(member))
+            .fold(self.config.capabilities, BitAnd::bitand)
+    }
+
+    /// Returns the capabilities that this hub and all its connected nodes have.
+    pub fn compute_node_capabilities(&self) -> Capabilities {
+        (self.links.invitations.keys().map(|link| self.io.get_peer_capabilities(*link)))
+            .try_fold(self.config.capabilities, |common, node| {
+                Some(common & node).filter(|common| *common != Capabilities::NONE)
+            })
+            .unwrap_or_default()
+    }
+
     /// Keeps a link to `hub` open from now on, and dials again whenever it closes.
     pub fn keep_hub_connected(&mut self, hub: HubId) {
         if let Some(link) = self.connect_to_hub(hub) {
@@ -308,6 +331,7 @@ impl Context<'_> {
             process_id: self.process_id,
             federation_version: self.federation.version(),
             sent_at: self.io.now.wall,
+            capabilities: self.config.capabilities,
         };
         self.io.send_early(link, hello);
         let peer_hub =
@@ -348,6 +372,7 @@ impl Context<'_> {
         };
         let peer = self.links.peers.entry(hub).or_default();
         peer.backoff.reset();
+        peer.capabilities = hello.capabilities;
         peer.clock_offset_ms = hello.sent_at.0.checked_signed_diff(self.io.now.wall.0);
         if peer.state == DialState::Connected(link) {
             peer.connected_process = Some(hello.process_id);

@@ -144,11 +144,11 @@ impl Sessions {
         frame: SessionFrame,
     ) {
         match frame {
-            SessionFrame::Join { invitation, process_id } => {
+            SessionFrame::Join { invitation, process_id, .. } => {
                 let credential = self.admission.check_invitation(context, invitation);
                 self.handle_join(context, views, link, credential, process_id)
             }
-            SessionFrame::JoinWithTicket { ticket, process_id } => {
+            SessionFrame::JoinWithTicket { ticket, process_id, .. } => {
                 let credential = context.check_ticket(&ticket);
                 self.handle_join(context, views, link, credential, process_id)
             }

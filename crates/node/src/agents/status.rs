@@ -102,6 +102,10 @@ impl Services<'_, '_> {
         };
         NodeStatus {
             version: env!("CARGO_PKG_VERSION").to_owned(),
+            capabilities: self.context.config.capabilities.list_numbers(),
+            hub_capabilities: (self.links.get_first_link(default_hub))
+                .map(|link| self.context.io.get_peer_capabilities(link).list_numbers())
+                .unwrap_or_default(),
             process_id: self.context.process_id,
             hub: self.context.federation.format_hub_name(default_hub),
             hub_connected: self.links.get_first_link(default_hub).is_some(),

@@ -49,16 +49,17 @@ impl GroupLinks {
 
     /// Only the home hub gets the invitation.
     pub(super) fn send_join(&self, context: &mut Context, link: LinkId, member: HubId) {
-        let process_id = context.process_id;
+        let (process_id, capabilities) = (context.process_id, context.config.capabilities);
         if member == self.invitation.hub {
             let invitation = self.invitation.clone();
-            context
-                .io
-                .send_early(link, EarlyFrame::new(SessionFrame::Join { invitation, process_id }));
+            context.io.send_early(
+                link,
+                EarlyFrame::new(SessionFrame::Join { invitation, process_id, capabilities }),
+            );
         } else if let Some(ticket) = self.find_ticket(member).cloned() {
             context.io.send_early(
                 link,
-                EarlyFrame::new(SessionFrame::JoinWithTicket { ticket, process_id }),
+                EarlyFrame::new(SessionFrame::JoinWithTicket { ticket, process_id, capabilities }),
             );
         }
     }

@@ -6,6 +6,7 @@
 
 pub mod access;
 pub mod broadcast;
+mod capabilities;
 pub mod directory;
 mod early;
 mod error;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::access::AccessFrame;
 pub use self::broadcast::BroadcastFrame;
+pub use self::capabilities::Capabilities;
 pub use self::directory::DirectoryFrame;
 pub use self::early::EarlyFrame;
 pub use self::error::LinkError;
@@ -85,6 +87,18 @@ impl Frame {
         }
     }
 
+    /// Returns the sender's capabilities, if this is the frame with which a hub or node opens a link.
+    pub fn get_announced_capabilities(&self) -> Option<Capabilities> {
+        match self {
+            Self::Hello(Hello { capabilities, .. })
+            | Self::Session(
+                SessionFrame::Join { capabilities, .. }
+                | SessionFrame::JoinWithTicket { capabilities, .. },
+            ) => Some(*capabilities),
+            _ => None,
+        }
+    }
+
     /// A batch ends after a large envelope, so that envelope is not copied.
     pub fn encode_split(&self) -> codec::SplitEncoding {
         if let Self::Relay(RelayFrame::BackgroundTransfer(transfers)) = self
@@ -114,6 +128,7 @@ pub struct Hello {
     pub federation_version: u32,
     /// The sender's wall clock, for diagnosing clock skew.
     pub sent_at: Timestamp,
+    pub capabilities: Capabilities,
 }
 
 /// From a cosigner to a hub: `other_process` runs with the receiver's key at the same time.

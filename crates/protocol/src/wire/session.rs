@@ -4,6 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::Capabilities;
 use crate::collections::HashMap;
 use crate::crypto::Verify;
 use crate::session_log::{SessionEntry, SessionReport};
@@ -25,6 +26,7 @@ pub enum SessionFrame {
     Join {
         invitation: Invitation,
         process_id: ProcessId,
+        capabilities: Capabilities,
     },
     /// Hub to node: the invitation is accepted.
     Joined,
@@ -88,6 +90,7 @@ pub enum SessionFrame {
     JoinWithTicket {
         ticket: Ticket,
         process_id: ProcessId,
+        capabilities: Capabilities,
     },
     /// A node process has not answered a delivery. The primary sends this to the other members, they
     /// send it to the process, and that sends it to the primary, so that a broken link stalls.

@@ -97,7 +97,6 @@ define_codec_tests!(
     receipt_content: ReceiptContent
 );
 
-/// Sealing is randomized, so this snapshot is opened instead of compared.
 #[test]
 fn frame_decoder_ignores_the_additions_of_a_later_release() {
     let frame = Frame::from(zoweave_protocol::wire::TunnelFrame::Unreachable { is_refused: true });
@@ -106,8 +105,10 @@ fn frame_decoder_ignores_the_additions_of_a_later_release() {
     assert_eq!(decode_frame(&[&bytes[..], b"a new field"].concat()), Ok(Some(frame)));
     assert_eq!(decode_frame(&codec::encode(&(1000u32, "a new frame"))), Ok(None));
     assert!(decode_frame(&bytes[..bytes.len() - 1]).is_err());
+    assert!(decode_frame(&codec::encode(&(bytes[0], 1000u32, "a new nested variant"))).is_err());
 }
 
+/// Sealing is randomized, so this snapshot is opened instead of compared.
 #[test]
 fn sealed_envelopes_of_the_snapshot_open() {
     let signing_key = SigningKey::from_seed([1; 32]);

@@ -7,7 +7,8 @@ mod workers;
 
 use std::collections::VecDeque;
 
-use zoweave_protocol::wire::EarlyFrame;
+use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::wire::{Capabilities, EarlyFrame};
 use zoweave_protocol::{Digest, Frame, HubId, Instant, InvitationId, Now, PublicKey, Ticket};
 
 pub use self::runner::{Runner, Step};
@@ -165,6 +166,7 @@ pub struct Io<R> {
     /// For reports only: a decision that depended on it would not be deterministic.
     pub statistics: DriverStatistics,
     last_link: LinkId,
+    peer_capabilities: HashMap<LinkId, Capabilities>,
     early_outputs: Vec<Output<R>>,
     durable_outputs: Vec<Output<R>>,
     /// Outputs in release order, each with the commit that it waits for.
@@ -189,6 +191,7 @@ impl<R> Io<R> {
             accepts_commands: true,
             statistics: DriverStatistics::default(),
             last_link: LinkId(0),
+            peer_capabilities: HashMap::default(),
             early_outputs: Vec::new(),
             durable_outputs: Vec::new(),
         }
@@ -222,6 +225,11 @@ impl<R> Io<R> {
     /// `invitation` share a buffer limit.
     pub fn mark_authenticated(&mut self, link: LinkId, invitation: Option<InvitationId>) {
         self.early_outputs.push(Output::MarkAuthenticated { link, invitation });
+    }
+
+    /// Returns what the peer has announced on `link`, which is nothing before its first frame.
+    pub fn get_peer_capabilities(&self, link: LinkId) -> Capabilities {
+        self.peer_capabilities.get(&link).copied().unwrap_or_default()
     }
 
     pub fn set_liveness(&mut self, link: LinkId, liveness: Liveness) {

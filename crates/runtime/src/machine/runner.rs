@@ -65,6 +65,7 @@ impl<M: Machine> Runner<M> {
     ) -> Step<M::Reply> {
         self.io.held_outputs.clear();
         self.io.sync_awaited_since = None;
+        self.io.peer_capabilities.clear();
         self.live_links.clear();
         self.closing_links.clear();
         self.io.now = now;
@@ -100,7 +101,13 @@ impl<M: Machine> Runner<M> {
                 Input::LinkOpened { link, .. } => {
                     self.live_links.insert(*link);
                 }
+                Input::Frame { link, frame } => {
+                    if let Some(capabilities) = frame.get_announced_capabilities() {
+                        self.io.peer_capabilities.insert(*link, capabilities);
+                    }
+                }
                 Input::LinkClosed { link, .. } => {
+                    self.io.peer_capabilities.swap_remove(link);
                     self.live_links.remove(link);
                     self.closing_links.remove(link);
                 }

@@ -1,6 +1,7 @@
 //! Scripted runs of a simulated federation, one module per subject.
 
 mod access_lists;
+mod capabilities;
 mod checker;
 mod conditions;
 mod counterexamples;

@@ -242,8 +242,14 @@ fn removal_of_a_hub_ends_the_tunnels_and_links_of_its_tickets() {
     let target = *cosigners.iter().find(|hub| **hub != ticket.member).unwrap();
     let tunnel = request_tunnel(simulation, 0, target, Some(ticket.clone())).unwrap();
     let link = simulation.connect(0, None);
-    simulation
-        .send_frame(link, SessionFrame::JoinWithTicket { ticket, process_id: ProcessId::MIN });
+    simulation.send_frame(
+        link,
+        SessionFrame::JoinWithTicket {
+            ticket,
+            process_id: ProcessId::MIN,
+            capabilities: Default::default(),
+        },
+    );
     simulation.wait_for_frame(link, |frame| (*frame == SessionFrame::Joined.into()).then_some(()));
 
     let mut file = simulation.federation().file().clone();
@@ -302,8 +308,16 @@ fn ticket_joins_a_member_apart_from_its_own_invitations_until_the_revocation() {
         }))
     };
     let id = invitation.id;
-    let guest_links = join_until_rejected(SessionFrame::JoinWithTicket { ticket, process_id });
-    let own_links = join_until_rejected(SessionFrame::Join { invitation, process_id });
+    let guest_links = join_until_rejected(SessionFrame::JoinWithTicket {
+        ticket,
+        process_id,
+        capabilities: Default::default(),
+    });
+    let own_links = join_until_rejected(SessionFrame::Join {
+        invitation,
+        process_id,
+        capabilities: Default::default(),
+    });
     assert!(
         (1..=4).contains(&guest_links.len()) && own_links.len() == 8,
         "{guest_links:?} {own_links:?}"

@@ -238,7 +238,14 @@ pub fn connect_as_hub(simulation: &mut Simulation, own_hub: usize, hub: usize) -
 /// Acts as a node of Alice's hub. Returns the link, or the hub's reason for closing it.
 pub fn join_hub(simulation: &mut Simulation, invitation: Invitation) -> Result<LinkId, String> {
     let link = simulation.connect(ALICE_HUB, None);
-    simulation.send_frame(link, SessionFrame::Join { invitation, process_id: ProcessId::MIN });
+    simulation.send_frame(
+        link,
+        SessionFrame::Join {
+            invitation,
+            process_id: ProcessId::MIN,
+            capabilities: Default::default(),
+        },
+    );
     simulation.wait_for_frame(link, |frame| match frame {
         Frame::Session(SessionFrame::Joined) => Some(Ok(link)),
         Frame::Error(error) => Some(Err(error.to_string())),
