@@ -4,7 +4,7 @@
 //! SIGKILL. It is not in its parent's process group, so Ctrl-C reaches only the parent, which chooses
 //! the stop order.
 
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -43,6 +43,7 @@ pub struct ServerProcess {
     role: Role,
     directory: PathBuf,
     process_group: Option<u32>,
+    variables: Vec<(&'static str, OsString)>,
     child: Option<Child>,
     /// Kept apart, since waiting for `child` would close it.
     stdin: Option<ChildStdin>,
@@ -55,6 +56,7 @@ impl ServerProcess {
             role,
             directory: directory.into(),
             process_group: None,
+            variables: Vec::new(),
             child: None,
             stdin: None,
         }
@@ -63,6 +65,11 @@ impl ServerProcess {
     /// The child joins `process_group`, and ends when the caller kills that group.
     pub fn with_process_group(self, process_group: u32) -> Self {
         Self { process_group: Some(process_group), ..self }
+    }
+
+    /// Sets an environment variable for the later starts.
+    pub fn set_variable(&mut self, name: &'static str, value: impl Into<OsString>) {
+        self.variables.push((name, value.into()));
     }
 
     pub fn directory(&self) -> &Path {
@@ -95,6 +102,7 @@ impl ServerProcess {
                 .args(self.process_group.is_none().then_some("--stop-on-stdin-close"))
                 .arg("--")
                 .arg(&self.directory)
+                .envs(self.variables.iter().cloned())
                 .stdin(if self.process_group.is_none() { Stdio::piped() } else { Stdio::null() })
                 .stdout(Stdio::null())
                 .stderr(File::options().create(true).append(true).open(self.log_path())?)

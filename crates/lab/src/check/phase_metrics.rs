@@ -88,7 +88,13 @@ fn list_slowdowns(plan: &Plan) -> HashMap<ProcessKey, Intervals> {
     let mut slowdowns: HashMap<_, Intervals> = HashMap::default();
     for step in &plan.steps {
         let action = plan.get_action(step);
-        if matches!(action, Action::Delay { .. } | Action::LimitBandwidth { .. }) {
+        if matches!(
+            action,
+            Action::Delay { .. }
+                | Action::LimitBandwidth { .. }
+                | Action::SlowDisk { .. }
+                | Action::ThrottleCpu { .. }
+        ) {
             let start = convert_to_time(step.at);
             let end = start + action.fault_duration().map_or(NEVER, convert_to_time);
             for &process in &step.processes {

@@ -9,6 +9,7 @@ mod network;
 mod process;
 mod proxy;
 mod resources;
+mod slowdown;
 mod timer;
 mod usage;
 mod workspace;
@@ -33,6 +34,7 @@ pub use self::workspace::{Workspace, find_binary, find_binary_beside};
 use crate::history::Recorder;
 use crate::hosts::Hosts;
 use crate::plan::{Plan, ProcessKey};
+use crate::scenario::Action;
 
 pub struct Cluster {
     pub host: u32,
@@ -65,6 +67,11 @@ impl Cluster {
         )?;
         let network = Network::start(plan, &keys, host, &mut addresses)?;
 
+        let slow_disks =
+            plan.list_target_processes(|action| matches!(action, Action::SlowDisk { .. }));
+        if !slow_disks.is_empty() {
+            workspace.write_sync_library()?;
+        }
         let configurator = Configurator { plan, keys: &keys, network: &network };
         let mut processes = BTreeMap::new();
         for key in plan.topology.list_processes(host) {
@@ -75,6 +82,9 @@ impl Cluster {
                 })
                 .with_context(|| format!("cannot configure {}", directory.display()))?;
             let process = Process::new(key, directory, client, workspace.clone(), recorder.clone());
+            if slow_disks.contains(&key) {
+                process.preload_sync_library(workspace)?;
+            }
             processes.insert(key, Arc::new(process));
         }
         Ok(Self { host, keys, network, processes })

@@ -69,6 +69,8 @@ struct Control {
     /// Counts the kills. A delayed start or resume is dropped if another kill came first.
     generation: u64,
     disconnect_count: u32,
+    /// How many throttles keep the process stopped now.
+    throttle_count: u32,
 }
 
 impl Process {
@@ -147,6 +149,20 @@ impl Process {
         }
     }
 
+    /// Stops or continues the process for a throttle. It is no pause, so it excuses nothing in the check.
+    pub(super) async fn set_throttled(&self, is_stopped: bool) {
+        let mut control = self.control.lock().await;
+        if is_stopped {
+            control.throttle_count += 1;
+            self.send_signal(Signal::STOP);
+        } else {
+            control.throttle_count -= 1;
+            if control.throttle_count == 0 && self.get_state().pause_count == 0 {
+                self.send_signal(Signal::CONT);
+            }
+        }
+    }
+
     /// Records the first beginning and the last end of overlapping disconnections.
     pub async fn record_disconnection(&self, is_active: bool) {
         let mut control = self.control.lock().await;
@@ -217,7 +233,7 @@ impl Process {
         self.lock_server().read_log_excerpt()
     }
 
-    fn lock_server(&self) -> std::sync::MutexGuard<'_, ServerProcess> {
+    pub(super) fn lock_server(&self) -> std::sync::MutexGuard<'_, ServerProcess> {
         self.server.lock().expect("no thread panics while it holds the lock")
     }
 

@@ -1,4 +1,4 @@
-//! A timer for the proxy's delays. Tokio's rounds up to the next millisecond, which would double a
+//! A timer for delays and throttles. Tokio's rounds up to the next millisecond, which would double a
 //! round trip of 2 ms.
 
 use std::collections::BTreeMap;

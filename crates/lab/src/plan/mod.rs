@@ -89,6 +89,12 @@ impl Plan {
             .collect()
     }
 
+    /// Returns the hubs and nodes that the matching actions act on.
+    pub fn list_target_processes(&self, is_match: fn(&Action) -> bool) -> BTreeSet<ProcessKey> {
+        let steps = self.steps.iter().filter(|step| is_match(self.get_action(step)));
+        steps.flat_map(|step| &step.processes).copied().collect()
+    }
+
     /// Returns the agent's home hub after the moves that are planned before `time`.
     pub fn find_home_hub(&self, agent: u32, time: Duration) -> u32 {
         let mut earlier_steps =

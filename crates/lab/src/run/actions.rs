@@ -17,7 +17,7 @@ use super::fork::fork_log;
 use super::impersonation::Attacker;
 use crate::application::{Application, Consumer, RotationKind};
 use crate::cluster::Process;
-use crate::history::{Marker, Partition, Time, convert_to_time};
+use crate::history::{Marker, NEVER, Partition, Time, convert_to_time};
 use crate::plan::random::derive_rng;
 use crate::plan::{ProcessKey, Step};
 use crate::scenario::Action;
@@ -154,6 +154,14 @@ impl Executor {
                     });
                 }
             }
+            Action::SlowDisk { sync_delay, .. } => {
+                let delay = convert_to_time(*sync_delay);
+                process.change_sync_delay(delay)?;
+                self.schedule_end(step, async move { process.change_sync_delay(-delay) });
+            }
+            &Action::ThrottleCpu { share, period, .. } => {
+                self.start_throttle(step, process, share, period)
+            }
             Action::Clone { label, with_secret, .. } => {
                 if let ProcessKey::Node(node) = process.key
                     && let Some(original) = plan.topology.get_node(node).clone_of
@@ -211,6 +219,21 @@ impl Executor {
             _ => {}
         }
         cluster.network.set_fault(plan, &cluster.keys, step, is_active);
+    }
+
+    fn start_throttle(
+        self: &Arc<Self>,
+        step: &Step,
+        process: Arc<Process>,
+        share: f64,
+        period: Duration,
+    ) {
+        let (context, end) = (self.context.clone(), self.get_end_time(step).unwrap_or(NEVER));
+        self.context.spawn_until_stopped(async move {
+            process.throttle_cpu(share, period, || context.recorder.now() >= end).await
+        });
+        // The drain waits for the end of every timed fault.
+        self.schedule_end(step, async { Ok(()) });
     }
 
     fn start_rotations(self: &Arc<Self>, step: &Step, kind: RotationKind) {

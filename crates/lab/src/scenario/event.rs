@@ -82,6 +82,24 @@ pub enum Action {
         #[serde(default, with = "humantime_serde")]
         heal_after: Option<Duration>,
     },
+    SlowDisk {
+        hubs: Option<HubSelector>,
+        nodes: Option<Selector>,
+        #[serde(with = "humantime_serde")]
+        sync_delay: Duration,
+        #[serde(default, with = "humantime_serde")]
+        heal_after: Option<Duration>,
+    },
+    ThrottleCpu {
+        hubs: Option<HubSelector>,
+        nodes: Option<Selector>,
+        /// The fraction of each `period` in which the process can run.
+        share: f64,
+        #[serde(default = "get_default_throttle_period", with = "humantime_serde")]
+        period: Duration,
+        #[serde(default, with = "humantime_serde")]
+        heal_after: Option<Duration>,
+    },
     Backup {
         hubs: Option<HubSelector>,
         nodes: Option<Selector>,
@@ -160,6 +178,8 @@ impl Action {
             Self::Disconnect { .. } => "disconnect",
             Self::Delay { .. } => "delay",
             Self::LimitBandwidth { .. } => "limit_bandwidth",
+            Self::SlowDisk { .. } => "slow_disk",
+            Self::ThrottleCpu { .. } => "throttle_cpu",
             Self::Backup { .. } => "backup",
             Self::Restore { .. } => "restore",
             Self::Wipe { .. } => "wipe",
@@ -181,6 +201,8 @@ impl Action {
             | Self::Start { hubs, .. }
             | Self::Pause { hubs, .. }
             | Self::LimitBandwidth { hubs, .. }
+            | Self::SlowDisk { hubs, .. }
+            | Self::ThrottleCpu { hubs, .. }
             | Self::Backup { hubs, .. }
             | Self::Restore { hubs, .. }
             | Self::SkewClock { hubs, .. }
@@ -200,6 +222,8 @@ impl Action {
             | Self::Start { nodes, .. }
             | Self::Pause { nodes, .. }
             | Self::LimitBandwidth { nodes, .. }
+            | Self::SlowDisk { nodes, .. }
+            | Self::ThrottleCpu { nodes, .. }
             | Self::Backup { nodes, .. }
             | Self::Restore { nodes, .. }
             | Self::SkewClock { nodes, .. }
@@ -241,6 +265,8 @@ impl Action {
             | Self::Disconnect { heal_after: duration, .. }
             | Self::Delay { heal_after: duration, .. }
             | Self::LimitBandwidth { heal_after: duration, .. }
+            | Self::SlowDisk { heal_after: duration, .. }
+            | Self::ThrottleCpu { heal_after: duration, .. }
             | Self::SlowConsumer { heal_after: duration, .. }
             | Self::Impersonate { heal_after: duration, .. } => duration,
             Self::Restore { restart_after, .. }
@@ -249,6 +275,11 @@ impl Action {
             _ => None,
         }
     }
+}
+
+/// The default period of Linux's CPU quotas.
+fn get_default_throttle_period() -> Duration {
+    Duration::from_millis(100)
 }
 
 fn deserialize_offset<'de, D: Deserializer<'de>>(deserializer: D) -> Result<i64, D::Error> {

@@ -1,6 +1,7 @@
 //! Range checks of a scenario's values. Selectors are checked when the plan resolves them.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use zoweave_client::types::limits::MAX_BATCH_ITEMS;
@@ -17,6 +18,9 @@ const MAX_TRAFFIC_COUNT: usize = 1000;
 const MAX_DURATION: Duration = Duration::from_hours(30 * 24);
 /// The plan lists every repetition of an event.
 const MIN_EVENT_INTERVAL: Duration = Duration::from_millis(1);
+/// Signals cannot enforce a shorter period, and a longer one is a `pause` with `every`.
+const THROTTLE_PERIODS: RangeInclusive<Duration> =
+    Duration::from_millis(1)..=Duration::from_secs(1);
 /// A scenario may exceed the product's limit, to see the refusal, but not exhaust the lab's memory.
 const MAX_SIZE_BYTES: u64 = 4 * MAX_PAYLOAD_BYTES as u64;
 
@@ -126,6 +130,16 @@ fn validate_event(event: &Event, hub_count: u32) -> Result<(), String> {
         Action::Impersonate { rate, .. } => require_non_negative("rate", rate),
         Action::LimitBandwidth { bytes_per_second, .. } => {
             require_condition(bytes_per_second.0 > 0, "bytes_per_second must be at least 1")
+        }
+        Action::ThrottleCpu { share, period, .. } => {
+            require_condition(
+                share > 0.0 && share < 1.0,
+                &format!("share = {share} must be above 0 and below 1"),
+            )?;
+            require_condition(
+                THROTTLE_PERIODS.contains(&period),
+                &format!("period = {period:?} must be within {THROTTLE_PERIODS:?}"),
+            )
         }
         Action::Partition { pair_fraction: Some(fraction), .. } => {
             require_fraction("pair_fraction", fraction)

@@ -76,6 +76,32 @@ fn network_of_another_file_delays_the_links_and_is_not_overhead() {
     assert!(phase["machines"]["packets_per_message"].as_f64() > Some(1.0));
 }
 
+/// Returns the median latency during the fault, and after it.
+fn measure_slowdown(event_keys: &str) -> [f64; 2] {
+    let text = SCENARIO.replace("\"1s\"", "'12s'");
+    let text = format!("{text}[[event]]\nat = '0s'\nheal_after = '6s'\n{event_keys}");
+    let result = run_lab(&mut build_run_command(write_temporary_file(&text).path()));
+    assert_eq!(result.exit_code, Some(0), "{}", result.output);
+    let phases = Vec::from_iter(result.report["phases"].as_object().unwrap().values());
+    [phases[0], phases[phases.len() - 1]].map(|phase| phase["latency_ms"]["p50"].as_f64().unwrap())
+}
+
+#[test]
+fn slow_disk_and_throttled_cpu_delay_messages_until_they_heal() {
+    let actions =
+        ["'slow_disk'\nsync_delay = '400ms'", "'throttle_cpu'\nshare = 0.02\nperiod = '1s'"];
+    std::thread::scope(|scope| {
+        for targets in ["hubs = {}", "nodes = {}"] {
+            for keys in actions.map(|action| format!("{targets}\naction = {action}")) {
+                scope.spawn(move || {
+                    let [during, after] = measure_slowdown(&keys);
+                    assert!(during >= 400.0 && after < during / 2.0, "{keys}: {during}, {after}");
+                });
+            }
+        }
+    });
+}
+
 #[test]
 fn failed_expectation_exits_with_1() {
     let expectation = "[[expect]]\nmetric = 'traffic.a.b.delivered'\nmax = 0";
@@ -103,6 +129,7 @@ fn invalid_scenario_exits_with_2_and_names_the_cause() {
         (format!("{event} 'restore'\nhubs = [0]\nlabel = 'x'"), "no earlier event backs up hub-0"),
         ("[network]\nareas = ['a', 'b']".to_owned(), "round_trips has 0 keys for \"a-b\""),
         ("[network]\nareas = ['a']\nround_trips.a-c = '1s'".to_owned(), "key \"a-c\" does not"),
+        (format!("{event} 'throttle_cpu'\nhubs = [0]\nshare = 0"), "share = 0 must be above 0"),
         ("[[expect]]\nmetric = 'recovery.p99'\nmax = 1".to_owned(), "no number \"recovery.p99\""),
     ] {
         let scenario = write_temporary_file(&format!("{SCENARIO}{addition}"));
