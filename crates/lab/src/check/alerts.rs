@@ -57,6 +57,10 @@ fn is_explained(index: &Index, alert: &Alert) -> bool {
         }),
         AlertKind::HubRestored => index.faults.get(alert.process).has_lost_data(time),
         AlertKind::HubClone => false,
+        AlertKind::ColdStart if matches!(alert.process, ProcessKey::Hub(_)) => {
+            let mut members = index.list_group(alert.process.index());
+            members.any(|hub| index.faults.get_hub(hub).impaired.overlaps(-NEVER, time))
+        }
         // Only a step of the home hub's clock can date an earlier tip after a later one.
         AlertKind::Rollback => alert.agent.is_some_and(|agent| {
             let mut hubs = index.list_home_hubs(agent, time);

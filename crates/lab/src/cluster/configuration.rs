@@ -98,6 +98,16 @@ impl Configurator<'_> {
     }
 }
 
+/// Returns the arguments of an `init` that runs in the process's directory, and whose store alone is kept.
+pub(super) fn get_init_arguments(process: ProcessKey) -> &'static [&'static str] {
+    match process {
+        ProcessKey::Hub(_) => &["init", "--name=hub", "--operator=lab", "--address=localhost:1"],
+        ProcessKey::Node(_) => {
+            &["init", "--federation=../federation.json", "--invitation-file=secrets/invitation"]
+        }
+    }
+}
+
 /// Returns the rotation secrets in a node's directory or in a backup, oldest first.
 pub fn read_secrets(directory: &Path) -> Vec<RotationSecret> {
     let text = std::fs::read_to_string(directory.join(SECRET_FILE)).unwrap_or_default();

@@ -17,7 +17,9 @@ use tokio::task::block_in_place;
 use zoweave_client::Client;
 use zoweave_launcher::ServerProcess;
 use zoweave_launcher::directories::{remove_directory, replace_directory};
+use zoweave_runtime::files::rename_durably;
 
+use super::configuration::get_init_arguments;
 use super::{Workspace, files};
 use crate::history::{Change, MILLISECOND, Recorder, Time};
 use crate::plan::ProcessKey;
@@ -244,13 +246,26 @@ impl Process {
 
     /// A process that is new or was wiped refuses to start without a store.
     async fn create_missing_store(&self) -> Result<()> {
-        if !self.data_directory().exists() {
-            let mut command = self.workspace.create_command();
-            command.args([self.key.kind(), "restore", "--empty"]).arg(&self.directory);
-            let Output { status, stderr, .. } = command.output().await?;
-            let message = String::from_utf8_lossy(&stderr);
-            ensure!(status.success(), "cannot create the store of {}: {message}", self.key);
+        if self.data_directory().exists() {
+            return Ok(());
         }
+        if self.get_state().rollback_count > 0 {
+            return self.run_command(&["restore", "--empty"], &self.directory).await;
+        }
+        // Only `init` creates a store without the mark of a restore. It also creates other secrets
+        // than the lab's, so it gets a directory of its own.
+        let scratch = tempfile::tempdir_in(&self.directory)?;
+        self.run_command(get_init_arguments(self.key), scratch.path()).await?;
+        Ok(rename_durably(&scratch.path().join("data"), &self.data_directory())?)
+    }
+
+    /// Runs `zoweave hub` or `zoweave node` in the process's directory.
+    async fn run_command(&self, arguments: &[&str], target: &Path) -> Result<()> {
+        let mut command = self.workspace.create_command();
+        command.current_dir(&self.directory).arg(self.key.kind()).args(arguments).arg(target);
+        let Output { status, stderr, .. } = command.output().await?;
+        let message = String::from_utf8_lossy(&stderr);
+        ensure!(status.success(), "cannot create the store of {}: {message}", self.key);
         Ok(())
     }
 

@@ -103,6 +103,17 @@ fn slow_disk_and_throttled_cpu_delay_messages_until_they_heal() {
 }
 
 #[test]
+fn run_without_faults_raises_no_alert() {
+    let (scenario, history) = (write_temporary_file(SCENARIO), write_temporary_file(""));
+
+    let result = run_lab(build_run_command(scenario.path()).arg("--history").arg(history.path()));
+
+    assert_eq!(result.exit_code, Some(0), "{}", result.output);
+    let history = std::fs::read_to_string(history).unwrap();
+    assert_eq!(history.lines().find(|line| line.starts_with("{\"alert\"")), None);
+}
+
+#[test]
 fn failed_expectation_exits_with_1() {
     let expectation = "[[expect]]\nmetric = 'traffic.a.b.delivered'\nmax = 0";
     let scenario = write_temporary_file(&format!("{SCENARIO}{expectation}"));
