@@ -154,7 +154,7 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Process<M> {
         let Some(run) = &mut self.run else { return };
         if let Some(batch) = step.batch {
             self.hardware.max_step_write_count =
-                self.hardware.max_step_write_count.max(batch.writes.len());
+                self.hardware.max_step_write_count.max(batch.write_count());
             self.hardware.disk.write_batch(batch);
             run.record_new_alerts(world, self.host);
         }

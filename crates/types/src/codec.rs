@@ -51,6 +51,45 @@ impl From<Vec<u8>> for SplitEncoding {
     }
 }
 
+/// Appends to a vector. Unlike `postcard::to_io`, it pushes a single byte without a copy loop.
+struct BoundedBuffer<'a> {
+    buffer: &'a mut Vec<u8>,
+    max_buffer_length: usize,
+}
+
+impl BoundedBuffer<'_> {
+    #[inline]
+    fn check_length(&self, added_length: usize) -> postcard::Result<()> {
+        match self.buffer.len() + added_length <= self.max_buffer_length {
+            true => Ok(()),
+            false => Err(postcard::Error::SerializeBufferFull),
+        }
+    }
+}
+
+impl postcard::ser_flavors::Flavor for BoundedBuffer<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.buffer.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes {
+            [byte] => self.buffer.push(*byte),
+            _ => self.check_length(bytes.len()).map(|()| self.buffer.extend_from_slice(bytes))?,
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        self.check_length(0)
+    }
+}
+
 pub fn encode(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
     let mut buffer = Vec::with_capacity(compute_encoded_size(value));
     encode_into(value, &mut buffer);
@@ -59,7 +98,18 @@ pub fn encode(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
 
 /// Appends the encoding of `value` to `buffer`.
 pub fn encode_into(value: &(impl Serialize + ?Sized), buffer: &mut Vec<u8>) {
-    postcard::to_io(value, buffer).expect("protocol types are serializable");
+    assert!(try_encode_into(value, buffer, usize::MAX), "protocol types are serializable");
+}
+
+/// As [`encode_into`]. Returns false, possibly after appending only a part, if the encoding exceeds
+/// `max_length`.
+pub fn try_encode_into(
+    value: &(impl Serialize + ?Sized),
+    buffer: &mut Vec<u8>,
+    max_length: usize,
+) -> bool {
+    let max_buffer_length = buffer.len().saturating_add(max_length);
+    postcard::serialize_with_flavor(value, BoundedBuffer { buffer, max_buffer_length }).is_ok()
 }
 
 /// Returns the length of `encode(value)` without allocating.

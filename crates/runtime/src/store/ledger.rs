@@ -292,7 +292,7 @@ impl Ledger {
         }
     }
 
-    pub fn charge_write(&mut self, write: &Write) {
+    pub fn charge_write(&mut self, write: Write) {
         let byte_count = COPIES_PER_WRITE * write.compute_size() as u64;
         self.available_bytes = self.available_bytes.saturating_sub(byte_count);
         self.reserve.free_bytes = self.reserve.free_bytes.saturating_sub(byte_count);

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::{
-    Backend, Batch, CommitNumber, Direction, KeyRange, RestoreMark, Row, Store, StoreError, Write,
+    Backend, Batch, CommitNumber, Direction, EncodedValue, KeyRange, RestoreMark, Row, Store,
+    StoreError, ValueSource, Write,
 };
 
 /// All rows at one commit. Cloning takes constant time; the next write copies the index.
@@ -25,12 +26,20 @@ impl Snapshot {
     pub fn mark_restored(&mut self) {
         let mut store = Store::in_memory();
         RestoreMark::set_all(&mut store);
-        store.writes.into_iter().for_each(|write| self.apply(write));
+        self.apply_batch(&store.batch);
     }
 
     /// Returns the encoded rows. The first byte of a key is its table number.
     pub fn rows(&self) -> &BTreeMap<Bytes, Bytes> {
         &self.rows
+    }
+
+    fn apply_batch(&mut self, batch: &Batch) {
+        let bytes = Vec::from_iter(batch.iterate_parts()).concat();
+        let mut remainder = bytes.as_slice();
+        while let Some(write) = Write::decode(&mut remainder) {
+            self.apply(write);
+        }
     }
 }
 
@@ -47,8 +56,13 @@ impl Store {
 }
 
 impl Backend for Snapshot {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-        Ok(self.rows.get(key).cloned())
+    fn get(&self, key: &[u8], read_value: &mut dyn FnMut(EncodedValue)) -> Result<(), StoreError> {
+        self.rows.get(key).map(EncodedValue::Shared).map(read_value);
+        Ok(())
+    }
+
+    fn get_deferred(&self, key: &[u8]) -> Result<Option<ValueSource>, StoreError> {
+        Ok(self.rows.get(key).cloned().map(ValueSource::Memory))
     }
 
     fn scan(
@@ -68,8 +82,8 @@ impl Backend for Snapshot {
     fn apply(&mut self, write: Write) {
         let rows = Arc::make_mut(&mut self.rows);
         match write.value {
-            Some(value) => rows.insert(write.key, value),
-            None => rows.remove(&write.key),
+            Some(value) => rows.insert(Bytes::copy_from_slice(write.key), value.to_bytes()),
+            None => rows.remove(write.key),
         };
     }
 }
@@ -106,9 +120,7 @@ impl MemoryDisk {
     /// Makes at most the oldest `batch_count` batches durable, and returns the last durable commit.
     pub fn sync_prefix(&mut self, batch_count: usize) -> CommitNumber {
         for batch in self.unsynced.drain(..batch_count.min(self.unsynced.len())) {
-            for write in batch.writes {
-                self.durable.apply(write);
-            }
+            self.durable.apply_batch(&batch);
             self.durable_commit = batch.commit;
         }
         self.durable_commit

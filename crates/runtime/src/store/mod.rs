@@ -3,7 +3,7 @@
 //! Calls are infallible. A failed read returns nothing and poisons the store; the runner then
 //! discards that step's writes and outputs, so no decision based on the failure takes effect.
 
-mod arena;
+mod batch;
 mod deferred;
 pub mod disk;
 mod error;
@@ -15,7 +15,7 @@ mod restore_mark;
 mod table;
 pub(crate) mod table_ids;
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 use std::ops::{Bound, RangeBounds};
 
 use bytes::Bytes;
@@ -23,7 +23,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zoweave_protocol::codec;
 
-use self::arena::Arena;
+pub use self::batch::Batch;
+use self::batch::{EncodedValue, Write};
 pub use self::deferred::DeferredValue;
 use self::deferred::ValueSource;
 pub use self::error::StoreError;
@@ -41,29 +42,6 @@ pub use self::table_ids::TableId;
 
 /// Counts the batches since a store was opened, from 1.
 pub type CommitNumber = u64;
-
-/// The writes of one step, which commit atomically and in order.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Batch {
-    pub commit: CommitNumber,
-    pub writes: Vec<Write>,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Write {
-    /// The table number followed by the encoded key.
-    pub key: Bytes,
-    /// `None` deletes the row.
-    pub value: Option<Bytes>,
-}
-
-impl Write {
-    /// Returns its size in the redo log.
-    pub fn compute_size(&self) -> usize {
-        let value_size = self.value.as_ref().map_or(0, |value| size_of::<u32>() + value.len());
-        size_of::<u32>() + self.key.len() + size_of::<u8>() + value_size
-    }
-}
 
 /// Encoded keys from `start` up to but excluding `end`.
 #[derive(Debug, Clone)]
@@ -93,11 +71,10 @@ pub(crate) type Row = (Bytes, Bytes);
 
 /// The rows as the machine sees them, including writes that are not yet durable.
 pub(crate) trait Backend: Send {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError>;
+    /// Calls `read_value` if the row exists.
+    fn get(&self, key: &[u8], read_value: &mut dyn FnMut(EncodedValue)) -> Result<(), StoreError>;
 
-    fn get_deferred(&self, key: &[u8]) -> Result<Option<ValueSource>, StoreError> {
-        Ok(self.get(key)?.map(ValueSource::Memory))
-    }
+    fn get_deferred(&self, key: &[u8]) -> Result<Option<ValueSource>, StoreError>;
 
     /// Returns the first `limit > 0` rows of a non-empty `range` of one table, in `direction`.
     fn scan(
@@ -117,9 +94,10 @@ pub(crate) trait Backend: Send {
 
 pub struct Store {
     backend: Box<dyn Backend>,
-    arena: Arena,
+    /// Saves each read an allocation.
+    key_buffer: RefCell<Vec<u8>>,
     ledger: Ledger,
-    writes: Vec<Write>,
+    batch: Batch,
     last_commit: CommitNumber,
     error: OnceCell<StoreError>,
 }
@@ -128,9 +106,9 @@ impl Store {
     pub(crate) fn new(backend: impl Backend + 'static) -> Self {
         Self {
             backend: Box::new(backend),
-            arena: Arena::default(),
+            key_buffer: RefCell::default(),
             ledger: Ledger::new(),
-            writes: Vec::new(),
+            batch: Batch::default(),
             last_commit: 0,
             error: OnceCell::new(),
         }
@@ -142,21 +120,23 @@ impl Store {
     }
 
     pub fn get<K: Key, V: DeserializeOwned>(&self, table: &Table<K, V>, key: &K) -> Option<V> {
-        let bytes = self.check_read(self.backend.get(&table.encode_key(key)))??;
-        self.check_decoded(table, codec::decode_shared(&bytes).ok())
+        let mut result = None;
+        self.read_row(table, key, &mut |value| result = Some(value.decode().ok()));
+        self.check_decoded(table, result?)
     }
 
     pub fn contains<K: Key, V>(&self, table: &Table<K, V>, key: &K) -> bool {
-        self.check_read(self.backend.get(&table.encode_key(key))).flatten().is_some()
+        let mut has_row = false;
+        self.read_row(table, key, &mut |_| has_row = true);
+        has_row
     }
 
     pub fn put<K: Key, V: Serialize>(&mut self, table: &Table<K, V>, key: &K, value: &V) {
-        let value = self.arena.encode_value(value);
         self.write(table, key, Some(value));
     }
 
     pub fn delete<K: Key, V>(&mut self, table: &Table<K, V>, key: &K) {
-        self.write(table, key, None);
+        self.write(table, key, None::<&()>);
     }
 
     /// Returns the first `limit` rows of `range` in ascending key order.
@@ -199,25 +179,36 @@ impl Store {
     }
 
     pub(crate) fn has_writes(&self) -> bool {
-        !self.writes.is_empty()
+        self.batch.write_count() > 0
     }
 
     /// Returns the writes since the previous call. The runner calls it at the end of each step.
     pub fn take_batch(&mut self) -> Option<Batch> {
         self.write_changed_accounts();
-        if self.writes.is_empty() {
+        if !self.has_writes() {
             return None;
         }
         self.last_commit += 1;
-        Some(Batch { commit: self.last_commit, writes: std::mem::take(&mut self.writes) })
+        self.batch.commit = self.last_commit;
+        Some(std::mem::take(&mut self.batch))
     }
 
-    fn write<K: Key, V>(&mut self, table: &Table<K, V>, key: &K, value: Option<Bytes>) {
-        let key = self.arena.allocate_with(|buffer| table.append_key(key, buffer));
-        let write = Write { key, value };
-        self.ledger.charge_write(&write);
-        self.backend.apply(write.clone());
-        self.writes.push(write);
+    fn read_row<K: Key, V>(
+        &self,
+        table: &Table<K, V>,
+        key: &K,
+        read_value: &mut dyn FnMut(EncodedValue),
+    ) {
+        let mut buffer = self.key_buffer.borrow_mut();
+        buffer.clear();
+        table.append_key(key, &mut buffer);
+        self.check_read(self.backend.get(&buffer, read_value));
+    }
+
+    fn write<K: Key, V>(&mut self, table: &Table<K, V>, key: &K, value: Option<&impl Serialize>) {
+        let write = self.batch.append_write(|buffer| table.append_key(key, buffer), value);
+        self.ledger.charge_write(write);
+        self.backend.apply(write);
     }
 
     fn scan_rows<K: Key, V: DeserializeOwned>(

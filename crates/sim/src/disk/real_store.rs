@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use zoweave_protocol::Instant;
 use zoweave_runtime::Store;
 use zoweave_runtime::store::disk::{DataDirectory, Executor, StoreTask, Writer};
-use zoweave_runtime::store::{Batch, CommitNumber, Snapshot, StoreError, Write};
+use zoweave_runtime::store::{Batch, CommitNumber, Snapshot, StoreError};
 
 use super::volume::Volume;
 use crate::StopKind;
@@ -59,9 +59,9 @@ impl RealStore {
             blocked_task_count,
         };
         let rows = rows.rows().clone().into_iter();
-        let writes = rows.map(|(key, value)| Write { key, value: Some(value) }).collect();
+        let batch = Batch::from_rows(1, rows);
         store.open_store(Instant(0));
-        store.writer().append(Batch { commit: 1, writes });
+        store.writer().append(batch);
         store.close_store(StopKind::Graceful);
         store
     }

@@ -56,7 +56,7 @@ pub fn mark_store_restored(path: &Path) -> Result<(), StoreError> {
     let (_, log) = take_snapshot(&directory)?;
     let mut store = Store::in_memory();
     RestoreMark::set_all(&mut store);
-    LogFile::resume(&directory, &log.current)?.append(store.writes.iter())
+    LogFile::resume(&directory, &log.current)?.append(std::slice::from_ref(&store.batch))
 }
 
 /// Reads everything that [`copy_store`] would, and writes nothing. Returns the format version.
@@ -118,7 +118,7 @@ fn read_rows(
     while let Some((key, value)) = cursor.read_row()? {
         let Some(bytes) = reader.load_value(value)? else { continue };
         for field in [key, &bytes] {
-            encode_length(field, &mut batch);
+            batch.extend(encode_length(field.len()));
             batch.extend_from_slice(field);
         }
         if batch.len() >= BATCH_BYTES {

@@ -2,9 +2,9 @@
 
 use bytes::{Buf, BufMut};
 
-/// Appends the 32-bit length that must precede `bytes`.
-pub fn encode_length(bytes: &[u8], buffer: &mut Vec<u8>) {
-    buffer.put_u32_le(bytes.len().try_into().expect("a key or value is below 4 GiB"));
+/// Returns the prefix of a field of `length` bytes.
+pub fn encode_length(length: usize) -> [u8; 4] {
+    u32::try_from(length).expect("a key or value is below 4 GiB").to_le_bytes()
 }
 
 pub fn decode_bytes<'a>(buffer: &mut &'a [u8]) -> Option<&'a [u8]> {

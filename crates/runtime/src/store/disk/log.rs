@@ -15,15 +15,16 @@
 //! Damage can also destroy every later marker. The header therefore has a length that the records
 //! are known to reach. Updating it with each commit would make every sync write a second page.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::Buf;
 
 use super::directory::DataDirectory;
-use super::encoding::{append_checksum, decode_bytes, encode_length, strip_checksum};
+use super::encoding::{append_checksum, strip_checksum};
 use super::file_system::{OpenMode, StoreFile};
 use super::memtable::Memtable;
-use crate::store::{StoreError, Write};
+use crate::store::{Batch, StoreError, Write};
 
 /// Counts checkpoints. The runs hold all generations up to some number, and the log the rest.
 pub type Generation = u64;
@@ -38,8 +39,8 @@ const MIN_FILE_BYTES: u64 = 64 << 10;
 const MAX_GROWTH_BYTES: u64 = 2 << 20;
 /// The header is updated after this many records, and at a graceful stop.
 const RECORDS_PER_HEADER_UPDATE: u64 = 64;
-/// A value of this size gets a write call of its own instead of a copy into the record's buffer.
-const MIN_UNCOPIED_VALUE_BYTES: usize = 64 << 10;
+/// A part of this size gets a write call of its own instead of a copy into the record's buffer.
+const MIN_UNCOPIED_PART_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy)]
 struct FileHeader {
@@ -120,13 +121,10 @@ impl LogFile {
         self.header.marker
     }
 
-    /// Makes `writes` durable, atomically. It can be repeated after [`StoreError::DiskFull`].
-    pub fn append<'a>(
-        &mut self,
-        writes: impl Iterator<Item = &'a Write>,
-    ) -> Result<(), StoreError> {
-        let parts = encode_record(self.header.marker, writes);
-        let record_length: usize = parts.iter().map(Bytes::len).sum();
+    /// Makes `batches` durable, atomically. It can be repeated after [`StoreError::DiskFull`].
+    pub fn append(&mut self, batches: &[Batch]) -> Result<(), StoreError> {
+        let parts = encode_record(self.header.marker, batches);
+        let record_length: usize = parts.iter().map(|part| part.len()).sum();
         self.reserve_space(self.position + (record_length + RECORD_HEADER_BYTES) as u64)?;
         let mut position = self.position;
         for part in parts {
@@ -255,33 +253,27 @@ impl FileHeader {
 }
 
 /// Returns the parts whose concatenation is the record.
-fn encode_record<'a>(marker: Marker, writes: impl Iterator<Item = &'a Write>) -> Vec<Bytes> {
-    let (mut parts, mut buffer) = (Vec::new(), vec![0; RECORD_HEADER_BYTES]);
-    for Write { key, value } in writes {
-        encode_length(key, &mut buffer);
-        buffer.put_slice(key);
-        buffer.put_u8(value.is_some().into());
-        let Some(value) = value else { continue };
-        encode_length(value, &mut buffer);
-        if value.len() < MIN_UNCOPIED_VALUE_BYTES {
-            buffer.put_slice(value);
+fn encode_record(marker: Marker, batches: &[Batch]) -> Vec<Cow<'_, [u8]>> {
+    let body_parts = batches.iter().flat_map(Batch::iterate_parts);
+    let (mut body_length, mut hasher) = (0, crc32fast::Hasher::new());
+    for part in body_parts.clone() {
+        body_length += part.len() as u64;
+        hasher.update(part);
+    }
+    let mut buffer =
+        Vec::with_capacity(RECORD_HEADER_BYTES + MIN_UNCOPIED_PART_BYTES.min(body_length as usize));
+    for field in [&marker[..], &body_length.to_le_bytes(), &hasher.finalize().to_le_bytes()] {
+        buffer.extend_from_slice(field);
+    }
+    let (mut parts, mut buffer) = (Vec::new(), append_checksum(buffer));
+    for part in body_parts {
+        if part.len() < MIN_UNCOPIED_PART_BYTES {
+            buffer.extend_from_slice(part);
         } else {
-            parts.extend([std::mem::take(&mut buffer).into(), value.clone()]);
+            parts.extend([std::mem::take(&mut buffer).into(), part.into()]);
         }
     }
-    parts.push(Bytes::from(buffer));
-
-    let mut first_part = Vec::from(std::mem::take(&mut parts[0]));
-    let (header, first_writes) = first_part.split_at_mut(RECORD_HEADER_BYTES);
-    let (mut body_length, mut hasher) = (0, crc32fast::Hasher::new());
-    for bytes in std::iter::once(&*first_writes).chain(parts.iter().map(Bytes::as_ref)) {
-        body_length += bytes.len() as u64;
-        hasher.update(bytes);
-    }
-    let fields =
-        [&marker[..], &body_length.to_le_bytes(), &hasher.finalize().to_le_bytes()].concat();
-    header.copy_from_slice(&append_checksum(fields));
-    parts[0] = first_part.into();
+    parts.push(buffer.into());
     parts
 }
 
@@ -303,13 +295,9 @@ fn decode_record(bytes: &[u8], marker: Marker) -> Result<Option<&[u8]>, &'static
     }
 }
 
-/// Copies each key and value, so that no row keeps the whole file in memory.
 fn decode_writes(mut body: &[u8], memtable: &mut Memtable) -> Option<()> {
-    let copy_field = |body: &mut &[u8]| decode_bytes(body).map(Bytes::copy_from_slice);
     while body.has_remaining() {
-        let key = copy_field(&mut body).filter(|key| !key.is_empty())?;
-        let value = if body.try_get_u8().ok()? == 0 { None } else { Some(copy_field(&mut body)?) };
-        memtable.insert(Write { key, value });
+        memtable.insert(Write::decode(&mut body)?);
     }
     Some(())
 }

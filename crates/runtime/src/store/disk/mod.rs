@@ -13,7 +13,7 @@ pub mod block;
 mod compaction;
 mod directory;
 mod empty_ranges;
-mod encoding;
+pub(super) mod encoding;
 mod file_system;
 mod filter;
 mod log;

@@ -10,7 +10,9 @@ use super::memtable::Memtable;
 use super::merge::MergedCursor;
 use super::run::Value;
 use super::tree_reader::TreeReader;
-use crate::store::{Backend, Direction, KeyRange, Row, StoreError, ValueSource, Write};
+use crate::store::{
+    Backend, Direction, EncodedValue, KeyRange, Row, StoreError, ValueSource, Write,
+};
 
 /// Passing fewer deletions than this is cheaper than remembering them.
 const MIN_REMEMBERED_DELETION_COUNT: usize = 16;
@@ -44,8 +46,8 @@ impl Layers {
     }
 
     /// The inner `None` is a deletion.
-    fn find_in_memtables(&self, key: &[u8]) -> Option<Option<Bytes>> {
-        self.iterate_memtables().find_map(|memtable| memtable.get(key)).cloned()
+    fn find_in_memtables(&self, key: &[u8]) -> Option<Option<EncodedValue<'_>>> {
+        self.iterate_memtables().find_map(|memtable| memtable.get(key))
     }
 
     /// Also returns the number of deletions that precede the first row.
@@ -82,18 +84,27 @@ impl Reader {
 }
 
 impl Backend for Reader {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
+    fn get(&self, key: &[u8], read_value: &mut dyn FnMut(EncodedValue)) -> Result<(), StoreError> {
         let layers = self.layers.lock();
         if let Some(value) = layers.find_in_memtables(key) {
-            return Ok(value);
+            value.map(read_value);
+            return Ok(());
         }
-        layers.runs.find_value(0, key, |value| layers.runs.load_value(value))
+        let result = layers.runs.find_value(0, key, |value| {
+            if let Value::Inline(bytes) = value {
+                read_value(EncodedValue::Borrowed(bytes));
+            } else if let Some(bytes) = layers.runs.load_value(value)? {
+                read_value(EncodedValue::Shared(&bytes));
+            }
+            Ok(None::<()>)
+        });
+        result.map(drop)
     }
 
     fn get_deferred(&self, key: &[u8]) -> Result<Option<ValueSource>, StoreError> {
         let layers = self.layers.lock();
         if let Some(value) = layers.find_in_memtables(key) {
-            return Ok(value.map(ValueSource::Memory));
+            return Ok(value.map(|value| ValueSource::Memory(value.to_bytes())));
         }
         layers.runs.find_value(0, key, |value| match value {
             Value::External(pointer) => {
@@ -137,9 +148,9 @@ impl Backend for Reader {
     }
 
     fn apply(&mut self, write: Write) {
-        if write.value.is_some() {
-            self.empty_ranges.get_mut().truncate_at(&write.key);
+        let had_value = self.layers.lock().active.insert(write);
+        if write.value.is_some() && !had_value {
+            self.empty_ranges.get_mut().truncate_at(write.key);
         }
-        self.layers.lock().active.insert(write);
     }
 }

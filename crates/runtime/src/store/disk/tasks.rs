@@ -16,7 +16,7 @@ use super::log::{Generation, LogFile, Marker};
 use super::memtable::Memtable;
 use super::segment::{Pointer, Segment};
 use super::tree::Tree;
-use crate::store::{Batch, CommitNumber, StoreError, Write};
+use crate::store::{Batch, CommitNumber, StoreError};
 
 const POISON_MESSAGE: &str = "no store task panics";
 
@@ -194,9 +194,8 @@ impl SharedState {
             }
         }
         if let Some(last_batch) = log.batches.last() {
-            let writes = log.batches.iter().flat_map(|batch| &batch.writes);
-            log.file.append(writes.clone())?;
-            let byte_count: usize = writes.map(Write::compute_size).sum();
+            log.file.append(&log.batches)?;
+            let byte_count: usize = log.batches.iter().map(Batch::compute_size).sum();
             self.status.send_modify(|status| {
                 status.durable_commit = last_batch.commit;
                 status.durable_bytes += byte_count;

@@ -16,7 +16,7 @@ use super::space::PendingWrites;
 use super::tasks::{Executor, LogRequest, SharedState, StoreTask, TaskKind, WriterStatus};
 use super::tree::Tree;
 use super::tree_reader::TreeReader;
-use crate::store::{Batch, CommitNumber, Reserve, Store, StoreError, Write};
+use crate::store::{Batch, CommitNumber, Reserve, Store, StoreError};
 
 /// A generation ends when its rows take this much memory.
 const MAX_MEMTABLE_BYTES: usize = 16 << 20;
@@ -113,7 +113,7 @@ impl Writer {
 
     /// Buffers `batch` until the next sync.
     pub fn append(&mut self, batch: Batch) {
-        let byte_count: usize = batch.writes.iter().map(Write::compute_size).sum();
+        let byte_count = batch.compute_size();
         self.appended_bytes += byte_count;
         self.generation_bytes += byte_count;
         self.buffered_batches.push(batch);
