@@ -49,6 +49,13 @@ impl TextFormat {
     }
 }
 
+/// The words have the same order as the bytes.
+#[inline]
+pub fn iterate_words<const N: usize>(bytes: &[u8; N]) -> impl Iterator<Item = u64> {
+    const { assert!(N.is_multiple_of(size_of::<u64>())) };
+    bytes.as_chunks().0.iter().map(|word| u64::from_be_bytes(*word))
+}
+
 pub struct ArrayVisitor<const N: usize>;
 
 impl<const N: usize> Visitor<'_> for ArrayVisitor<N> {
@@ -68,7 +75,7 @@ impl<const N: usize> Visitor<'_> for ArrayVisitor<N> {
 macro_rules! define_byte_array {
     ($(#[$attribute:meta])* $name:ident, $length:literal, $format:expr, $description:literal) => {
         $(#[$attribute])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, utoipa::ToSchema)]
+        #[derive(Clone, Copy, PartialEq, Eq, utoipa::ToSchema)]
         #[schema(value_type = String)]
         pub struct $name(pub [u8; $length]);
 
@@ -77,6 +84,29 @@ macro_rules! define_byte_array {
             pub const MIN: Self = Self([0; $length]);
             /// The highest value, for range scans.
             pub const MAX: Self = Self([u8::MAX; $length]);
+        }
+
+        // The derived implementations would call `memcmp` and hash a length.
+        impl Ord for $name {
+            #[inline]
+            fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+                $crate::byte_array::iterate_words(&self.0)
+                    .cmp($crate::byte_array::iterate_words(&other.0))
+            }
+        }
+
+        impl PartialOrd for $name {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+                Some(self.cmp(other))
+            }
+        }
+
+        impl std::hash::Hash for $name {
+            #[inline]
+            fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+                $crate::byte_array::iterate_words(&self.0).for_each(|word| hasher.write_u64(word));
+            }
         }
 
         impl std::fmt::Display for $name {
