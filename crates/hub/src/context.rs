@@ -42,6 +42,9 @@ pub struct HubConfig {
     pub max_tunnel_count: usize,
     /// How many links to other hubs stay open while they are idle.
     pub warm_link_count: usize,
+    /// How many hubs must ask for an agent to make it popular. With fewer, a listed agent would reveal
+    /// one hub's contact, so only simulations lower it.
+    pub popular_requester_count: usize,
     /// The stored rotations per origin. Cosigners rely on all hubs having the same value, so it is
     /// not a setting; only simulations lower it.
     pub rotation_quota_bytes: u64,
@@ -76,6 +79,7 @@ impl HubConfig {
             tunnel_bytes_per_second: Self::DEFAULT_TUNNEL_BYTES_PER_SECOND,
             max_tunnel_count: Self::MAX_TUNNEL_COUNT,
             warm_link_count: Self::DEFAULT_WARM_LINK_COUNT,
+            popular_requester_count: 3,
             rotation_quota_bytes: ROTATION_QUOTA_BYTES,
             health_check_interval: HEALTH_CHECK_INTERVAL,
             directory_created_at: None,

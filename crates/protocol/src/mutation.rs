@@ -39,6 +39,7 @@ define_rules! {
     NewPrimaryReadsAfterPromise,
     DeposedHomeHubClearsNoCosigner,
     StoredNoticeNeedsTipCheck,
+    PopularAgentIsWithdrawn,
     DeposedHomeHubDiscardsNotices,
     ClaimRechecksKey,
     HubConfirmsClaim,

@@ -102,6 +102,13 @@ pub enum Observation {
         /// The highest sequence number in any of the agent's notices before the query.
         signed_before_query: u32,
     },
+    /// A hub used a link on which it had not withdrawn a popular agent's notice, although it had
+    /// signed a later tip.
+    OutdatedNoticeListed {
+        hub: usize,
+        agent: AgentId,
+        sequence_number: u32,
+    },
     /// A node sent a hub events up to this one, outside a login.
     EventsSubmitted {
         agent: AgentId,

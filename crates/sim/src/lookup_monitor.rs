@@ -1,11 +1,13 @@
-//! Pairs each stored notice that an acting primary serves with what was witnessed before the query.
+//! Pairs each stored notice that an acting primary serves with what was witnessed before the query,
+//! and each popular agent's notice with what its hub signs while other hubs may serve it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use zoweave_protocol::wire::group::{Authority, GroupBody, GroupRequest, Proposal};
-use zoweave_protocol::wire::lookup::AnswerStatus;
+use zoweave_protocol::wire::lookup::{AnswerStatus, PopularAgent};
 use zoweave_protocol::wire::{GroupFrame, LookupFrame};
-use zoweave_protocol::{AgentId, Frame, HubId, Notice};
+use zoweave_protocol::{AgentId, Credentials, Frame, HubId, Instant, Notice};
 
 use crate::network::Path;
 use crate::{Host, Observation};
@@ -16,6 +18,8 @@ pub(crate) struct LookupMonitor {
     signed_tips: BTreeMap<(HubId, AgentId), u32>,
     /// The same when each of the client's open queries was sent, by connection and tag.
     queries: BTreeMap<(u64, u64), u32>,
+    /// By hub and connection, the notices that it has listed and not withdrawn, with their expiries.
+    popular_notices: BTreeMap<(usize, u64), BTreeMap<AgentId, (Notice, Instant)>>,
     /// The latest hub that proposed as an acting primary, and the home hub of that group.
     pub acting_primary: Option<(usize, HubId)>,
 }
@@ -24,6 +28,39 @@ impl LookupMonitor {
     pub fn record_notice(&mut self, notice: &Notice) {
         let signed = self.signed_tips.entry((notice.home(), notice.agent)).or_default();
         *signed = notice.tip.sequence_number.max(*signed);
+    }
+
+    /// Reports a listed notice if its hub still uses that connection, and has signed a later tip.
+    pub fn check_popular_agents(
+        &mut self,
+        (now, path): (Instant, Path),
+        frame: &Frame,
+        mut record: impl FnMut(Observation),
+    ) {
+        let Host::Hub(hub) = path.sender else { return };
+        let key = (hub, path.connection);
+        match frame {
+            Frame::Lookup(LookupFrame::PopularAgents(agents)) => {
+                for PopularAgent { credentials: Credentials { notice, .. }, lifetime_ms } in agents
+                {
+                    let entry =
+                        (notice.clone(), now + Duration::from_millis((*lifetime_ms).into()));
+                    self.popular_notices.entry(key).or_default().insert(notice.agent, entry);
+                }
+            }
+            Frame::Lookup(LookupFrame::WithdrawAgents(agents)) => {
+                let notices = self.popular_notices.entry(key).or_default();
+                notices.retain(|agent, _| !agents.contains(agent));
+            }
+            _ => {}
+        }
+        for (&agent, (notice, expires_at)) in self.popular_notices.get(&key).into_iter().flatten() {
+            let signed_tip = self.signed_tips.get(&(notice.home(), agent)).copied().unwrap_or(0);
+            if now < *expires_at && notice.tip.sequence_number < signed_tip {
+                let sequence_number = notice.tip.sequence_number;
+                record(Observation::OutdatedNoticeListed { hub, agent, sequence_number });
+            }
+        }
     }
 
     pub fn inspect_frame(

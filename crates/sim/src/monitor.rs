@@ -7,7 +7,7 @@ use zoweave_protocol::wire::lookup::AnswerStatus;
 use zoweave_protocol::wire::session::{Intent, Login, LoginReply, Verdict};
 use zoweave_protocol::wire::view::{ViewBody, ViewRequest};
 use zoweave_protocol::wire::{GroupFrame, LookupFrame, RelayFrame, SessionFrame, ViewFrame};
-use zoweave_protocol::{EnvelopeKind, Frame, HubId, Notice};
+use zoweave_protocol::{EnvelopeKind, Frame, HubId, Instant, Notice};
 
 use crate::log_monitor::LogMonitor;
 use crate::lookup_monitor::LookupMonitor;
@@ -44,11 +44,12 @@ pub(crate) struct FrameMonitor {
 impl FrameMonitor {
     pub fn inspect_frame(
         &mut self,
-        path: Path,
+        (now, path): (Instant, Path),
         frame: &Frame,
         mut record: impl FnMut(Observation),
     ) {
         self.lookups.inspect_frame(path, frame, &mut record);
+        self.lookups.check_popular_agents((now, path), frame, &mut record);
         if let Some(activity) = &mut self.activity {
             activity.extend(classify_frame(frame).map(|kind| (kind, path)));
         }
@@ -165,6 +166,9 @@ fn list_notices(frame: &Frame) -> Vec<&Notice> {
                 _ => None,
             })
             .collect(),
+        Frame::Lookup(LookupFrame::PopularAgents(agents)) => {
+            agents.iter().map(|agent| &agent.credentials.notice).collect()
+        }
         _ => Vec::new(),
     }
 }

@@ -123,7 +123,8 @@ impl World {
         let Some(path) = self.network.get_path(host, link) else { return };
         self.print_trace(format_args!("{host:?} -> {:?} link {link}: {frame:?}", path.receiver));
         let mut observations = Vec::new();
-        self.monitor.inspect_frame(path, &frame, |observation| observations.push(observation));
+        self.monitor
+            .inspect_frame((self.now, path), &frame, |observation| observations.push(observation));
         if let Host::Hub(hub) = host {
             let facts =
                 self.invariant_monitors.entry(hub).or_default().inspect_sent_frame(link, &frame);

@@ -96,6 +96,13 @@ impl Broadcast {
         self.reconciler.is_synchronized()
     }
 
+    /// Whether this hub has a reason to doubt `tip`, or may have missed one. It reads only memory.
+    pub fn may_be_outdated(&self, agent: AgentId, tip: Tip) -> bool {
+        !self.is_synchronized()
+            || self.archive.may_revoke(agent, tip)
+            || self.archive.contains(BulletinId::for_evidence(agent))
+    }
+
     pub fn get_status(&self) -> BroadcastStatus {
         BroadcastStatus {
             is_synchronized: self.is_synchronized(),

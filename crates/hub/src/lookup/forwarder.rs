@@ -1,6 +1,6 @@
 //! Passes requests on to the hubs that hold the log, and their replies back.
 //!
-//! Nothing is cached or verified here. The requester verifies each answer, and this hub first pushes
+//! No answer is kept or verified here. The requester verifies each answer, and this hub first pushes
 //! what the broadcast knows beyond it, so a dishonest home hub cannot pass off a revoked key.
 
 use std::time::Duration;

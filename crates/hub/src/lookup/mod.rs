@@ -5,9 +5,11 @@
 //! out a notice only after its round is durable. A query never writes, so unknown identifiers cost
 //! a bounded number of reads and leave nothing behind.
 
+mod answer_cache;
 mod forwarder;
 mod later_tips;
 mod limiter;
+mod popular_agents;
 mod queries;
 mod submissions;
 
@@ -16,16 +18,18 @@ use std::collections::BTreeSet;
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::group::GroupView;
 use zoweave_protocol::wire::lookup::{
-    Answer, AnswerStatus, LookupFrame, MAX_PAGE_LENGTH, MAX_QUERY_COUNT,
+    Answer, AnswerStatus, LookupFrame, MAX_PAGE_LENGTH, MAX_POPULAR_BATCH_LENGTH, MAX_QUERY_COUNT,
 };
 use zoweave_protocol::wire::{EarlyFrame, LinkError, is_relayable, split_into_batches};
-use zoweave_protocol::{HubId, Instant};
+use zoweave_protocol::{AgentId, HubId, Instant};
 use zoweave_runtime::LinkId;
 
+use self::answer_cache::AnswerCache;
 use self::forwarder::Forwarder;
 use self::later_tips::LaterTips;
 pub(crate) use self::limiter::Limiter;
 pub(crate) use self::limiter::UNAUTHENTICATED_RATE;
+use self::popular_agents::PopularAgents;
 use self::queries::HeldQueries;
 pub(crate) use self::queries::build_retained_answer;
 use crate::broadcast::Broadcast;
@@ -37,6 +41,8 @@ use crate::{Context, Event};
 pub(crate) struct Lookup {
     forwarder: Forwarder,
     held_queries: HeldQueries,
+    popular_agents: PopularAgents,
+    answer_cache: AnswerCache,
     pub limiter: Limiter,
     pub later_tips: LaterTips,
     queued_answers: HashMap<LinkId, Vec<Answer>>,
@@ -71,6 +77,12 @@ impl Lookup {
             (LinkRole::OutboundHub(hub), LookupFrame::View { home, view }) => {
                 context.record_view_report(home, hub, view);
             }
+            (LinkRole::OutboundHub(hub), LookupFrame::PopularAgents(agents)) => {
+                self.answer_cache.insert_agents(context, hub, agents);
+            }
+            (LinkRole::OutboundHub(hub), LookupFrame::WithdrawAgents(agents)) => {
+                self.answer_cache.remove_agents(hub, &agents);
+            }
             (LinkRole::OutboundHub(_), _)
             | (
                 _,
@@ -78,7 +90,9 @@ impl Lookup {
                 | LookupFrame::SubmissionResults(_)
                 | LookupFrame::Registrations { .. }
                 | LookupFrame::RequestEvents { .. }
-                | LookupFrame::View { .. },
+                | LookupFrame::View { .. }
+                | LookupFrame::PopularAgents(_)
+                | LookupFrame::WithdrawAgents(_),
             ) => {
                 context.reject_frame(link, "Lookup");
             }
@@ -123,12 +137,12 @@ impl Lookup {
             Event::NoticesLoaded | Event::WitnessCurrent | Event::WitnessResumed { .. } => {
                 self.held_queries.mark_all_changed()
             }
-            Event::AgentCurrent { agent, .. }
-            | Event::AgentWitnessed { agent, .. }
-            | Event::LogExtended { agent, .. } => {
+            Event::AgentCurrent { agent, .. } | Event::AgentWitnessed { agent, .. } => {
                 self.held_queries.mark_changed(*agent);
             }
-            Event::DuplicityFound { evidence } => self.held_queries.mark_changed(evidence.agent()),
+            &Event::LogExtended { agent, .. } => self.record_changed_log(agent),
+            Event::DuplicityFound { evidence } => self.record_changed_log(evidence.agent()),
+            Event::LoginsRequired | Event::FederationChanged => self.popular_agents.withdraw_all(),
             Event::NoticesRenewed { agents, .. } => {
                 agents.iter().for_each(|agent| self.held_queries.mark_changed(*agent));
             }
@@ -148,13 +162,18 @@ impl Lookup {
                     context.io.send_early(link, EarlyFrame::new(LookupFrame::View { home, view }));
                 }
             }
-            &Event::PrimaryChanged { home } => self.forwarder.rerouted_groups.push(home),
+            &Event::PrimaryChanged { home } => {
+                self.answer_cache.remove_hub(home);
+                self.forwarder.rerouted_groups.push(home);
+            }
             &Event::PeerDisconnected { hub } => {
+                self.answer_cache.remove_hub(hub);
                 context.discard_view_reports(hub);
                 self.forwarder.handle_disconnect(context, hub);
             }
             Event::LinkClosed { link } => {
                 self.limiter.remove_link(*link);
+                self.popular_agents.remove_link(*link);
                 self.view_watchers.values_mut().for_each(|(_, links)| _ = links.remove(link));
             }
             _ => {}
@@ -179,10 +198,16 @@ impl Lookup {
                 context.io.send_early(link, EarlyFrame::new(LookupFrame::Answer(batch)));
             }
         }
+        self.popular_agents.flush(context, witness);
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
         self.held_queries.next_timeout().into_iter().chain(self.forwarder.next_timeout()).min()
+    }
+
+    fn record_changed_log(&mut self, agent: AgentId) {
+        self.held_queries.mark_changed(agent);
+        self.popular_agents.withdraw_agent(agent);
     }
 
     fn queue_answer(&mut self, context: &Context, link: LinkId, answer: Answer) {
@@ -199,6 +224,9 @@ fn check_request_size(frame: &LookupFrame) -> Result<(), LinkError> {
     match frame {
         LookupFrame::Query(queries) => {
             LinkError::check_limit("queries", queries.len(), MAX_QUERY_COUNT)
+        }
+        LookupFrame::PopularAgents(agents) => {
+            LinkError::check_limit("popular agents", agents.len(), MAX_POPULAR_BATCH_LENGTH)
         }
         LookupFrame::SubmitEvents(submissions) => {
             let event_counts = submissions.iter().map(|submission| submission.events.len());

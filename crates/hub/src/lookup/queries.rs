@@ -89,7 +89,10 @@ impl Lookup {
                     Request { link, query, page_length, tip_check: TipCheck::None },
                 );
             } else if context.links.get_role(link) == Some(LinkRole::Node) {
-                self.forward_query(context, link, query);
+                match self.answer_cache.find_answer(context, broadcast, query) {
+                    Some(answer) => self.queue_answer(context, link, answer),
+                    None => self.forward_query(context, link, query),
+                }
             } else {
                 self.queue_status(context, link, query.tag, AnswerStatus::Unreachable);
             }
@@ -167,7 +170,14 @@ impl Lookup {
         request: Request,
         status: AnswerStatus,
     ) {
-        self.queue_answer(context, request.link, build_answer(context, witness, request, status));
+        let Request { link, query: Query { agent, home, known_tip, mode, .. }, .. } = request;
+        if let Some(LinkRole::InboundHub(hub)) = context.links.get_role(link)
+            && (home, known_tip, mode) == (context.hub_id, None, QueryMode::AwaitNotice)
+            && matches!(status, AnswerStatus::Noticed(_))
+        {
+            self.popular_agents.record_answer(context, (hub, link), agent);
+        }
+        self.queue_answer(context, link, build_answer(context, witness, request, status));
     }
 }
 

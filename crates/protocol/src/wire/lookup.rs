@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::key_log::MergeOutcome;
 use crate::wire::group::GroupView;
 use crate::wire::session::{AgentSetDigest, RegisteredAgent};
-use crate::{AgentId, Evidence, HubId, KeyEvent, Notice, OwnerTag, Tip};
+use crate::{AgentId, Credentials, Evidence, Federation, HubId, KeyEvent, Notice, OwnerTag, Tip};
 
 /// The most queries in one frame. Such a frame fits the size limit of an unauthenticated link.
 pub const MAX_QUERY_COUNT: usize = 256;
@@ -20,6 +20,15 @@ pub const MAX_PAGE_LENGTH: usize = 128;
 
 /// How long a hub holds a [`QueryMode::AwaitNotice`] query before it answers without a notice.
 pub const MAX_NOTICE_WAIT: Duration = Duration::from_secs(10);
+
+/// How long an agent stays on its home hub's list of [`PopularAgent`]s.
+pub const POPULAR_LIFETIME: Duration = Duration::from_mins(10);
+
+/// The most [`PopularAgent`]s that follow one answer. They usually fit TCP's initial window.
+pub const MAX_POPULAR_BATCH_LENGTH: usize = 8;
+
+/// The most [`PopularAgent`]s of all hubs together, so that their cost is the same in any federation.
+const MAX_POPULAR_AGENT_COUNT: usize = 8192;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum LookupFrame {
@@ -56,6 +65,24 @@ pub enum LookupFrame {
         home: HubId,
         stored_tip: Tip,
     },
+    /// From a home hub, after an `Answer`. The receiver may answer its nodes' queries with these.
+    PopularAgents(Vec<PopularAgent>),
+    /// From a home hub: it would no longer give the answers that it sent for these popular agents.
+    WithdrawAgents(Vec<AgentId>),
+}
+
+/// An agent that several hubs have asked for.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct PopularAgent {
+    /// The whole log, and its notice.
+    pub credentials: Credentials,
+    /// For how long the sender will withdraw the entry if it changes.
+    pub lifetime_ms: u32,
+}
+
+/// Returns how many [`PopularAgent`]s one hub may list at a time.
+pub fn compute_popular_share(federation: &Federation) -> usize {
+    MAX_POPULAR_AGENT_COUNT / federation.hubs().len()
 }
 
 /// Registered agents, in identifier order.

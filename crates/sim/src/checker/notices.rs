@@ -49,6 +49,11 @@ impl Check<'_> for NoticeCheck {
                     "acting primary {hub} served a notice for tip {sequence_number} of {agent} after one for tip {signed_before_query}"
                 );
             }
+            Observation::OutdatedNoticeListed { hub, agent, sequence_number } => {
+                return Err(format!(
+                    "hub {hub} did not withdraw its notice for tip {sequence_number} of {agent}"
+                ));
+            }
             Observation::CosignaturesCollected { hub, sequence_number, start_index } => {
                 for (later, &(start, end)) in self.collected_rounds.range(sequence_number + 1..) {
                     let (exemption, has_restores) = (

@@ -120,10 +120,12 @@ impl Driver {
         for host in simulation.hosts().filter(|_| seed.is_multiple_of(REAL_STORE_SEED_INTERVAL)) {
             simulation.disk_mut(host).use_real_store(rng.random(), u64::MAX);
         }
-        for hub in
-            (0..simulation.hub_count()).filter(|_| seed.is_multiple_of(COLD_LINK_SEED_INTERVAL))
-        {
-            simulation.hub_config_mut(hub).warm_link_count = 0;
+        for hub in 0..simulation.hub_count() {
+            let config = simulation.hub_config_mut(hub);
+            config.popular_requester_count = 1;
+            if seed.is_multiple_of(COLD_LINK_SEED_INTERVAL) {
+                config.warm_link_count = 0;
+            }
         }
         simulation.event_budget = MAX_EVENT_COUNT;
         simulation.world.print_trace(format_args!("{profile:?}"));

@@ -14,6 +14,7 @@ mod group_limits;
 mod invitation_limits;
 mod lookup;
 mod missed_revocations;
+mod popular_agents;
 mod revocation;
 pub mod support;
 mod untrusted_input;
