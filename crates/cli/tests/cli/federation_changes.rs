@@ -5,7 +5,7 @@ use std::path::Path;
 use zoweave::local::{LocalHub, ReservedPorts, WAIT_TIMEOUT};
 use zoweave_client::Agent;
 use zoweave_client::types::RotateRequest;
-use zoweave_protocol::Settings;
+use zoweave_protocol::{Digest, HubDescriptor, Settings, SigningKey};
 use zoweave_runtime::config::load_federation;
 use zoweave_runtime::unauthenticated::{ResolvedStatus, resolve_agent};
 
@@ -275,6 +275,33 @@ async fn applied_versions_outlast_the_data_directory() {
     federation.nodes[0].process.start().unwrap();
     let client = &federation.nodes[0].client;
     wait_until(async || Ok(client.get_status().await?.federation_version == 3)).await;
+}
+
+/// The long names make the file as large as that of 1,000 hubs after a reassignment and its reversal.
+#[tokio::test]
+async fn file_of_a_thousand_hubs_is_published_and_fetched() {
+    let federation = TestFederation::start(6, 0).await;
+    let (directory, mut ports) = (federation.path(), ReservedPorts::default());
+    let unused_address = ports.reserve_free_address().unwrap().to_string();
+    let write_descriptor = |index: u32| {
+        let descriptor = HubDescriptor {
+            name: format!("{index:0>200}"),
+            id: SigningKey::from_seed(Digest::hash_bytes(&index.to_le_bytes()).0)
+                .public_key()
+                .into(),
+            operator: format!("operator-{index}"),
+            address: unused_address.clone(),
+            location: Default::default(),
+        };
+        let name = format!("{index}.json");
+        std::fs::write(directory.join(&name), serde_json::to_string(&descriptor).unwrap()).unwrap();
+        name
+    };
+    plan_and_sign(directory, "add-hub", &Vec::from_iter((6..1000).map(write_descriptor)).join(" "));
+    run_command(directory, PUBLISH);
+    wait_for_version(&federation.hubs, 2).await;
+    std::fs::write(directory.join("copy.json"), federation.federation.file().to_json()).unwrap();
+    assert_eq!(run_json_command(directory, "federation fetch copy.json")["version"], 2);
 }
 
 #[tokio::test]

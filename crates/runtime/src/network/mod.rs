@@ -42,8 +42,9 @@ use crate::token_bucket::Rate;
 use crate::{Input, LinkId};
 
 /// The frame size limit of an accepted link until the machine marks it as authenticated. It fits
-/// one batch of key events, which anyone may show to a hub.
-pub const MAX_UNAUTHENTICATED_FRAME_BYTES: usize = 2 * TARGET_BATCH_BYTES;
+/// one batch of key events, and a federation file of 1,000 hubs with six former groups each. Anyone
+/// may show those to a hub.
+pub const MAX_UNAUTHENTICATED_FRAME_BYTES: usize = 8 * TARGET_BATCH_BYTES;
 
 /// A link is dropped when a frame is sent while this much is queued. Machines limit what they have
 /// in flight to less, so only a peer that does not read reaches it.
