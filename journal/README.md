@@ -40,6 +40,8 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [rotation-path](rotation-path.md) | The cost of a rotation, and flow control for bursts of them |
 | [broadcast](broadcast.md) | Spreading rotations by a tree, direct fan-out, or both |
 | [federation-changes](federation-changes.md) | Changing groups without consensus |
+| [placement](placement.md) | Majorities within an area, or spread over the areas |
+| [capabilities](capabilities.md) | Extending the protocol without another wire version |
 | [renewals](renewals.md) | Renewing every notice under one certificate |
 | [revocations](revocations.md) | Revocations and blocks that survive a restore |
 | [key-material](key-material.md) | Randomness, weak keys and damaged secrets |
