@@ -33,6 +33,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [single-witness](single-witness.md) | Why a home hub needs cosigners |
 | [rounds](rounds.md) | How many cosigning rounds run at once, and how large they are |
 | [signed-records](signed-records.md) | Keeping a cosigner from forging attach records |
+| [superseded-mail](superseded-mail.md) | Reporting the mail that a restored sender has lost |
 | [catch-up](catch-up.md) | Finding what a restored hub lost, with a digest per bucket |
 | [restore-path](restore-path.md) | Where the time of a hub's restore went |
 | [catch-up-per-agent](catch-up-per-agent.md) | Serving agents before the whole catch-up ends |

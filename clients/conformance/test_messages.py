@@ -72,6 +72,7 @@ def test_retried_dead_letter_reaches_the_same_consumer(
 ) -> None:
     bob.start_server()
     assert alice.send_texts(bob.address, ["fail"]) == [REJECTED]
+    assert bob.run_command("list_dead_letters") == [["fail", "rejected", False]]
     bob_node.run_command("message", "dead-letters", "retry", "--all")
     assert bob.wait_for_records("handled", 2) == [{"text": "fail"}] * 2
 

@@ -101,6 +101,9 @@ async def run_command(
                 await agent.cancel_message(message["id"])
                 for message in await agent.list_pending_messages()
             ]
+        case "list_dead_letters":
+            letters = await agent.list_dead_letters()
+            return [[item.message.payload, item.reason, item.unverified] for item in letters]
         case "list_queues":
             return await agent.list_queues()
         case "follow_events":

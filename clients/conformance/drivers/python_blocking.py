@@ -93,6 +93,9 @@ def run_command(client: zoweave.Client, agent: zoweave.Agent, command: dict[str,
             return [
                 agent.cancel_message(message["id"]) for message in agent.list_pending_messages()
             ]
+        case "list_dead_letters":
+            letters = agent.list_dead_letters()
+            return [[item.message.payload, item.reason, item.unverified] for item in letters]
         case "list_queues":
             return agent.list_queues()
         case "follow_events":

@@ -41,7 +41,7 @@ type Command =
     }
   | { command: "submit"; calls: Call[] }
   | { command: "cancel_tasks"; to: string; count: number }
-  | { command: "list_queues" | "cancel_messages" }
+  | { command: "list_queues" | "list_dead_letters" | "cancel_messages" }
   | { command: "follow_events"; types: string[] }
   | { command: "measure"; to: string; lane_count: number; message_count: number; size: number };
 
@@ -135,6 +135,12 @@ async function runCommand(command: Command): Promise<unknown> {
       return Promise.all(
         (await agent.listPendingMessages()).map(({ id }) => agent.cancelMessage(id)),
       );
+    case "list_dead_letters":
+      return (await agent.listDeadLetters()).map(({ message, reason, unverified }) => [
+        message.payload,
+        reason,
+        unverified,
+      ]);
     case "list_queues":
       return (await agent.listQueues()).map((queue) => ({
         waiting_count: queue.waitingCount,

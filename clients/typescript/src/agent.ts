@@ -9,6 +9,9 @@ import { type ServeOptions, Server } from "./server.js";
 import { Task } from "./task.js";
 import { MAX_BATCH_ITEMS, type Transport } from "./transport.js";
 import {
+  type DeadLetter,
+  type DeadLetterJson,
+  decodeDeadLetter,
   decodePendingMessage,
   decodeQueue,
   type Message,
@@ -135,15 +138,25 @@ export class Agent {
 
   /** Returns the backlog of this agent's queues, the one with the oldest message first. */
   async listQueues(): Promise<QueueInfo[]> {
+    return (await this.#readPages<QueueJson>("/v1/inbox/queues", Infinity)).map(decodeQueue);
+  }
+
+  /** Returns up to `limit` of this agent's dead letters, with their payloads. */
+  async listDeadLetters(limit = 1000): Promise<DeadLetter[]> {
+    const items = await this.#readPages<DeadLetterJson>("/v1/inbox/dead-letters", limit);
+    return items.map(decodeDeadLetter);
+  }
+
+  async #readPages<Item>(path: string, limit: number): Promise<Item[]> {
     const query = new URLSearchParams({ agent: this.name, limit: `${MAX_BATCH_ITEMS}` });
-    const queues: QueueInfo[] = [];
+    const items: Item[] = [];
     for (;;) {
       const page = await this.#sender.transport.retryRequest<{
-        items: QueueJson[];
+        items: Item[];
         next: string | null;
-      }>("GET", `/v1/inbox/queues?${query.toString()}`);
-      queues.push(...page.items.map(decodeQueue));
-      if (!page.next) return queues;
+      }>("GET", `${path}?${query.toString()}`);
+      items.push(...page.items);
+      if (!page.next || items.length >= limit) return items.slice(0, limit);
       query.set("after", page.next);
     }
   }

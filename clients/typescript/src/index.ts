@@ -17,6 +17,7 @@ export { ExactNumber } from "./json.js";
 export type { ServeOptions, Server } from "./server.js";
 export type { Task } from "./task.js";
 export type {
+  DeadLetter,
   Message,
   Notice,
   PendingMessage,

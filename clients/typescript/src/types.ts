@@ -125,6 +125,24 @@ interface TipJson {
   digest: string;
 }
 
+/** A received message that no consumer acknowledged. */
+export interface DeadLetter {
+  message: Message;
+  reason: string;
+  failedAt: number;
+  /** Its sender was restored and has revoked the key that signed it, so a thief could have too. */
+  unverified: boolean;
+  payloadDamaged: boolean;
+}
+
+export interface DeadLetterJson {
+  message: MessageJson;
+  reason: string;
+  failed_at: number;
+  unverified?: boolean;
+  payload_damaged?: boolean;
+}
+
 export interface MessageJson {
   agent: string;
   sender: string;
@@ -214,6 +232,16 @@ export function encodePayload(payload: unknown, contentType?: string): PayloadJs
   if (!ArrayBuffer.isView(view)) return { json: payload ?? null, content_type: contentType };
   const base64 = Buffer.from(view.buffer, view.byteOffset, view.byteLength).toString("base64");
   return { base64, content_type: contentType };
+}
+
+export function decodeDeadLetter(fields: DeadLetterJson): DeadLetter {
+  return {
+    message: decodeMessage(fields.message),
+    reason: fields.reason,
+    failedAt: fields.failed_at,
+    unverified: fields.unverified ?? false,
+    payloadDamaged: fields.payload_damaged ?? false,
+  };
 }
 
 export function decodeMessage(fields: MessageJson): Message {

@@ -61,6 +61,7 @@ enum Command {
     },
     CancelMessages {},
     ListQueues {},
+    ListDeadLetters {},
     FollowEvents {
         types: Vec<EventType>,
     },
@@ -223,6 +224,12 @@ async fn run_command(agent: &Agent, command: Command) -> Result<Value> {
             )
             .await?
             .into());
+        }
+        Command::ListDeadLetters {} => {
+            let letters = agent.list_dead_letters(1000).await?.into_iter();
+            let rows = letters
+                .map(|item| json!([item.message.payload.as_text(), item.reason, item.unverified]));
+            return Ok(rows.collect());
         }
         Command::ListQueues {} => return Ok(json!(agent.list_queues().await?)),
         Command::FollowEvents { types } => {

@@ -3,6 +3,7 @@
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
+use serde::de::DeserializeOwned;
 use zoweave_types::collections::Cache;
 
 use crate::batcher::{Batcher, build_result_error};
@@ -215,14 +216,26 @@ impl Agent {
 
     /// Returns the backlog of this agent's queues, the one with the oldest message first.
     pub async fn list_queues(&self) -> Result<Vec<QueueInfo>> {
-        let (agent, limit) = (Some(self.name().clone()), limits::MAX_BATCH_ITEMS);
-        let (mut query, mut queues) =
-            (ListQuery { agent, limit, ..ListQuery::default() }, Vec::new());
+        self.read_pages("/v1/inbox/queues", usize::MAX).await
+    }
+
+    /// Returns up to `limit` of this agent's dead letters, with their payloads.
+    pub async fn list_dead_letters(&self, limit: usize) -> Result<Vec<DeadLetter>> {
+        self.read_pages("/v1/inbox/dead-letters", limit).await
+    }
+
+    async fn read_pages<T: DeserializeOwned>(&self, path: &str, limit: usize) -> Result<Vec<T>> {
+        let agent = Some(self.name().clone());
+        let (mut query, mut items) = (
+            ListQuery { agent, limit: limits::MAX_BATCH_ITEMS, ..ListQuery::default() },
+            Vec::new(),
+        );
         loop {
-            let page = retry_call(|| self.client().list_queues(&query)).await?;
-            queues.extend(page.items);
-            if page.next.is_none() {
-                return Ok(queues);
+            let page: Page<T> = retry_call(|| self.client().get_page(path, &query)).await?;
+            items.extend(page.items);
+            if page.next.is_none() || items.len() >= limit {
+                items.truncate(limit);
+                return Ok(items);
             }
             query.after = page.next;
         }

@@ -361,7 +361,7 @@ impl Client {
         self.post(path, &BorrowedBatch { items }, 0).await.map(unpack_results)
     }
 
-    async fn get_page<T: DeserializeOwned>(
+    pub(crate) async fn get_page<T: DeserializeOwned>(
         &self,
         path: &str,
         query: &ListQuery,

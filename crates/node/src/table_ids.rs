@@ -37,6 +37,8 @@ zoweave_runtime::define_table_ids! {
     DEAD_LETTER_EXPIRY = 86,
     INBOX_ABANDONED_BELOW = 87,
     INBOX_USED_QUEUES = 89,
+    INBOX_SUPERSEDED_COPIES = 150,
+    INBOX_SUPERSEDED_EXPIRY = 151,
     TASKS = 90,
     OPEN_TASKS = 91,
     TASK_EXPIRY = 92,

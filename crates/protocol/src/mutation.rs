@@ -42,6 +42,8 @@ define_rules! {
     PopularAgentIsWithdrawn,
     DeposedHomeHubDiscardsNotices,
     ClaimRechecksKey,
+    SupersededCopyIsKept,
+    StrandedMessageIsReported,
     HubConfirmsClaim,
     StoredClaimIsReportedAgain,
     ClaimChecksImports,

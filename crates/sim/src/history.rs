@@ -2,7 +2,8 @@
 
 use zoweave_client::types::{ApiError, EventData, Outcome, ReceivedMessage, SettleStatus};
 use zoweave_protocol::{
-    AgentId, Alert, Federation, HubId, Instant, MessageId, Name, Notice, TaskId, Timestamp,
+    AgentId, Alert, EnvelopeHeader, Federation, HubId, Instant, MessageId, Name, Notice, TaskId,
+    Timestamp,
 };
 
 use crate::{Agent, Backup, Host, HubFact, LogFact, MessageRequest, StopKind};
@@ -150,6 +151,16 @@ pub enum Observation {
     /// `node` sent a hub a copy of the message.
     MessageTransmitted {
         node: usize,
+        sender: AgentId,
+        id: MessageId,
+    },
+    /// The sender's hub, or the recipient's node, answered an intact copy of a message with `Accepted`.
+    CopyAccepted {
+        host: Host,
+        header: EnvelopeHeader,
+    },
+    /// A node received a copy that no node has sealed.
+    CopyCorrupted {
         sender: AgentId,
         id: MessageId,
     },

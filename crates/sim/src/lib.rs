@@ -11,6 +11,7 @@ pub mod history;
 mod invariant_monitor;
 mod log_monitor;
 mod lookup_monitor;
+mod mail_monitor;
 mod monitor;
 mod network;
 mod process;

@@ -11,6 +11,7 @@ use zoweave_protocol::{EnvelopeKind, Frame, HubId, Instant, Notice};
 
 use crate::log_monitor::LogMonitor;
 use crate::lookup_monitor::LookupMonitor;
+use crate::mail_monitor::MailMonitor;
 use crate::network::Path;
 use crate::{Host, Observation};
 
@@ -37,6 +38,7 @@ pub(crate) struct FrameMonitor {
     /// The group that each node's connection has joined.
     joined_groups: BTreeMap<u64, HubId>,
     pub log: LogMonitor,
+    pub mail: MailMonitor,
     /// If present, it collects the activity for the random driver.
     pub activity: Option<Vec<(Activity, Path)>>,
 }
@@ -50,6 +52,7 @@ impl FrameMonitor {
     ) {
         self.lookups.inspect_frame(path, frame, &mut record);
         self.lookups.check_popular_agents((now, path), frame, &mut record);
+        self.mail.inspect_sent_frame(path, frame, &mut record);
         if let Some(activity) = &mut self.activity {
             activity.extend(classify_frame(frame).map(|kind| (kind, path)));
         }

@@ -147,6 +147,13 @@ impl World {
         }
     }
 
+    pub fn record_received_copies(&mut self, node: usize, link: LinkId, frame: &Frame) {
+        let Some(path) = self.network.get_path(Host::Node(node), link) else { return };
+        for observation in self.monitor.mail.inspect_received_frame(node, path.connection, frame) {
+            self.record_observation(observation);
+        }
+    }
+
     pub fn record_observation(&mut self, observation: Observation) {
         if let Observation::Started { host: Host::Hub(hub) } = observation {
             self.invariant_monitors.remove(&hub);

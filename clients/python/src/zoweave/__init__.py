@@ -16,6 +16,7 @@ from ._events import Event, EventStream
 from ._server import AsyncServer
 from ._task import AsyncTask
 from ._types import (
+    DeadLetter,
     Message,
     Notice,
     PendingMessage,
@@ -37,6 +38,7 @@ __all__ = [
     "AsyncTask",
     "Client",
     "ClosedError",
+    "DeadLetter",
     "DeliveryError",
     "Event",
     "EventStream",

@@ -2,9 +2,10 @@
 
 import asyncio
 import re
-from contextlib import AsyncExitStack
+from collections.abc import AsyncGenerator
+from contextlib import AsyncExitStack, aclosing
 from functools import partial
-from typing import Unpack
+from typing import Unpack, cast
 from urllib.parse import quote
 
 from ._consumer import Consumer
@@ -16,6 +17,7 @@ from ._server import AsyncServer, MessageHandler, TaskHandler
 from ._task import AsyncTask
 from ._transport import MAX_BATCH_ITEMS, Transport
 from ._types import (
+    DeadLetter,
     JsonObject,
     Message,
     PendingMessage,
@@ -127,14 +129,25 @@ class AsyncAgent:
 
     async def list_queues(self) -> list[QueueInfo]:
         """Returns the backlog of this agent's queues, the one with the oldest message first."""
-        path = f"/v1/inbox/queues?agent={self.name}&limit={MAX_BATCH_ITEMS}"
-        page = await self._sender.transport.retry_request("GET", path)
-        queues = list(page["items"])
-        while page["next"]:
-            after = quote(page["next"], safe="")
-            page = await self._sender.transport.retry_request("GET", f"{path}&after={after}")
-            queues += page["items"]
-        return queues
+        return [cast(QueueInfo, item) async for item in self._read_pages("/v1/inbox/queues")]
+
+    async def list_dead_letters(self, limit: int = 1000) -> list[DeadLetter]:
+        """Returns up to limit of this agent's dead letters, with their payloads."""
+        letters: list[DeadLetter] = []
+        async with aclosing(self._read_pages("/v1/inbox/dead-letters")) as items:
+            while len(letters) < limit and (item := await anext(items, None)):
+                letters.append(DeadLetter.from_json(item))
+        return letters
+
+    async def _read_pages(self, path: str) -> AsyncGenerator[JsonObject, None]:
+        path, after = f"{path}?agent={self.name}&limit={MAX_BATCH_ITEMS}", ""
+        while True:
+            page = await self._sender.transport.retry_request("GET", path + after)
+            for item in page["items"]:
+                yield item
+            if not page["next"]:
+                return
+            after = f"&after={quote(page['next'], safe='')}"
 
     def serve(
         self,

@@ -19,6 +19,7 @@ from ._loop_thread import LoopThread
 from ._server import AsyncServer
 from ._task import AsyncTask
 from ._types import (
+    DeadLetter,
     JsonObject,
     Message,
     PendingMessage,
@@ -115,6 +116,9 @@ class Agent:
 
     def resume_task(self, task_id: str) -> Task:
         return Task(self._thread, self._thread.run_coroutine(self._agent.resume_task(task_id)))
+
+    def list_dead_letters(self, limit: int = 1000) -> list[DeadLetter]:
+        return self._thread.run_coroutine(self._agent.list_dead_letters(limit))
 
     def list_queues(self) -> list[QueueInfo]:
         return self._thread.run_coroutine(self._agent.list_queues())

@@ -169,6 +169,28 @@ class Message:
         return self.task["state"] if self.task else None
 
 
+@dataclass(slots=True)
+class DeadLetter:
+    """A received message that no consumer acknowledged."""
+
+    message: Message
+    reason: str
+    failed_at: int
+    unverified: bool
+    """Its sender was restored and has revoked the key that signed it, so a thief could have too."""
+    payload_damaged: bool
+
+    @classmethod
+    def from_json(cls, fields: JsonObject) -> Self:
+        return cls(
+            message=Message.from_json(fields["message"]),
+            reason=fields["reason"],
+            failed_at=fields["failed_at"],
+            unverified=fields.get("unverified", False),
+            payload_damaged=fields.get("payload_damaged", False),
+        )
+
+
 def encode_payload(payload: object, content_type: str | None = None) -> JsonObject:
     if isinstance(payload, str):
         return {"text": payload, "content_type": content_type}

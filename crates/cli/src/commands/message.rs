@@ -8,7 +8,8 @@ use zoweave_client::Client;
 use zoweave_client::types::limits::MAX_BATCH_ITEMS;
 use zoweave_client::types::{
     AgentId, AgentState, BatchResults, DeadLetter, DeliveryKey, Failure, FailureReason, ListQuery,
-    MessageId, MessageInfo, MessageKey, Name, Outcome, OutcomesRequest, SendId, WaitCondition,
+    MessageId, MessageInfo, MessageKey, Name, Outcome, OutcomesRequest, ReceivedMessage, SendId,
+    WaitCondition,
 };
 
 use super::backlog::print_backlog;
@@ -127,28 +128,32 @@ impl MessageCommand {
             }
             Self::DeadLetters(DeadLettersCommand::Retry { selection, skip_sender_check }) => {
                 // Otherwise their dead letters would make `--all` fail for as long as they are kept.
+                let is_all = selection.all;
                 let mut retired_agents =
-                    if selection.all { client.list_agents().await? } else { Vec::new() };
+                    if is_all { client.list_agents().await? } else { Vec::new() };
                 retired_agents.retain(|agent| agent.state == AgentState::Retired);
                 let retired_names =
                     BTreeSet::from_iter(retired_agents.into_iter().map(|agent| agent.name));
-                let change = async |keys: &[DeliveryKey]| {
-                    let (kept, keys): (Vec<_>, Vec<_>) =
-                        keys.iter().cloned().partition(|key| retired_names.contains(&key.agent));
-                    for DeliveryKey { agent, id, .. } in kept {
+                let is_retried = |DeadLetter { unverified, message, .. }: &DeadLetter| {
+                    let ReceivedMessage { agent, id, .. } = message;
+                    if retired_names.contains(agent) {
                         eprintln!("Dead letter {id} is kept, because agent {agent} is retired.");
+                    } else if *unverified && is_all {
+                        eprintln!("Dead letter {id} is kept, because it is unverified.");
+                    } else {
+                        return true;
                     }
-                    match skip_sender_check {
-                        _ if keys.is_empty() => Ok(Vec::new()),
-                        true => client.retry_dead_letters_unchecked(&keys).await,
-                        false => client.retry_dead_letters(&keys).await,
-                    }
+                    false
                 };
-                selection.change_dead_letters(&client, output, change).await
+                let change = async |keys: &[_]| match skip_sender_check {
+                    true => client.retry_dead_letters_unchecked(keys).await,
+                    false => client.retry_dead_letters(keys).await,
+                };
+                selection.change_dead_letters(&client, output, is_retried, change).await
             }
             Self::DeadLetters(DeadLettersCommand::Delete(selection)) => {
                 let change = async |keys: &[_]| client.delete_dead_letters(keys).await;
-                selection.change_dead_letters(&client, output, change).await
+                selection.change_dead_letters(&client, output, |_| true, change).await
             }
         }
     }
@@ -256,17 +261,17 @@ fn print_message_info(output: Output, info: &MessageInfo) -> Result<()> {
 
 async fn list_dead_letters(client: &Client, output: Output, filter: Filter) -> Result<()> {
     let (mut values, mut rows) = (Vec::new(), Vec::new());
-    let add_letter = |DeadLetter { reason, failed_at, message, .. }| {
+    let add_letter = |DeadLetter { reason, failed_at, unverified, message, .. }| {
         let (DeliveryKey { agent, sender, id, .. }, send_id) = (message.key(), message.send_id);
         if output.json {
-            values.push(json!({ "id": id, "agent": agent, "sender": sender, "reason": reason, "failed_at": failed_at, "send_id": send_id }));
+            values.push(json!({ "id": id, "agent": agent, "sender": sender, "reason": reason, "failed_at": failed_at, "send_id": send_id, "unverified": unverified }));
             return Ok(());
         }
         rows.push([
             id.to_string(),
             agent.to_string(),
             sender.to_string(),
-            reason.to_string(),
+            if unverified { format!("{reason} (unverified)") } else { reason.to_string() },
             failed_at.to_string(),
             send_id.to_string(),
         ]);
@@ -318,6 +323,7 @@ impl Selection {
         self,
         client: &Client,
         output: Output,
+        is_included: impl Fn(&DeadLetter) -> bool,
         change: impl AsyncFn(&[DeliveryKey]) -> zoweave_client::Result<BatchResults<DeliveryKey>>,
     ) -> Result<()> {
         let (mut keys, mut ids) = (Vec::new(), BTreeSet::new());
@@ -327,7 +333,7 @@ impl Selection {
                 self.all || ids.insert(id),
                 "several dead letters have the id {id}; select one with --agent, --sender or --send-id"
             );
-            keys.push(letter.message.key());
+            keys.extend(is_included(&letter).then(|| letter.message.key()));
             Ok(())
         };
         self.filter.visit_dead_letters(client, Payloads::Omitted, add_key).await?;

@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{
-    AgentId, AgentState, Alert, MessageId, Name, Outcome, RecoveryCause, TaskInfo, Timestamp, Tip,
+    AgentId, AgentState, Alert, FailureReason, MessageId, Name, Outcome, RecoveryCause, SendId,
+    TaskInfo, Timestamp, Tip,
 };
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -32,6 +33,15 @@ pub enum EventData {
     PinAdvanced { peer: AgentId, tip: Tip, emergency: bool },
     /// An envelope failed a key or notice check. `sender` is only what the envelope claims.
     EnvelopeRejected { agent: Name, sender: AgentId, id: MessageId, reason: String },
+    /// A received message became a [`DeadLetter`](super::DeadLetter).
+    DeadLetter {
+        agent: Name,
+        sender: AgentId,
+        id: MessageId,
+        send_id: SendId,
+        reason: FailureReason,
+        unverified: bool,
+    },
     /// Alerts are durable. They are repeated to a reader that has no cursor, and after a gap.
     Alert { alert: Alert },
     /// Events after the reader's cursor are lost, because the node restarted or the reader fell
@@ -49,6 +59,7 @@ pub enum EventType {
     AgentState,
     PinAdvanced,
     EnvelopeRejected,
+    DeadLetter,
     Alert,
     Gap,
 }
@@ -65,6 +76,7 @@ impl EventData {
             Self::AgentState { .. } => EventType::AgentState,
             Self::PinAdvanced { .. } => EventType::PinAdvanced,
             Self::EnvelopeRejected { .. } => EventType::EnvelopeRejected,
+            Self::DeadLetter { .. } => EventType::DeadLetter,
             Self::Alert { .. } => EventType::Alert,
             Self::Gap => EventType::Gap,
         }
@@ -78,7 +90,8 @@ impl EventData {
             | Self::Rotation { agent, .. }
             | Self::Recovery { agent, .. }
             | Self::AgentState { agent, .. }
-            | Self::EnvelopeRejected { agent, .. } => Some(agent),
+            | Self::EnvelopeRejected { agent, .. }
+            | Self::DeadLetter { agent, .. } => Some(agent),
             Self::PinAdvanced { .. } | Self::Alert { .. } | Self::Gap => None,
         }
     }

@@ -295,5 +295,10 @@ pub struct DeadLetter {
     /// The node could not read the payload from its disk, so `message` has an empty one.
     #[serde(default, skip_serializing_if = "is_default")]
     pub payload_damaged: bool,
+    /// The sender was restored, which revoked the key that signed the message, and has not sent it again.
+    /// A thief of that key could have written it, so it cannot be retried. If the sender still sends it,
+    /// the dead letter is withdrawn, and a consumer gets the message.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub unverified: bool,
     pub message: ReceivedMessage,
 }

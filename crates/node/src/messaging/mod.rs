@@ -293,10 +293,12 @@ impl Pipeline {
             }
             Event::PinAdvanced { agent, fence } => {
                 services.tasks.handle_peer_fence(services.context, agent, fence);
+                self.inbox.handle_revoked_key(agent, services.now().monotonic);
                 self.outbox.resend_to_recipient(agent);
             }
             Event::PeerDuplicitous { agent } => {
                 services.tasks.handle_duplicitous_peer(services.context, agent);
+                self.inbox.handle_revoked_key(agent, services.now().monotonic);
                 self.outbox.resend_to_recipient(agent);
             }
             Event::SendRevoked { agent, id, position } => {

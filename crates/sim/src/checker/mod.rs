@@ -10,6 +10,7 @@ mod claim_invariants;
 mod clocks;
 mod duplicity;
 mod exemptions;
+mod held_mail;
 mod log_model;
 mod message_model;
 mod messages;
@@ -44,6 +45,8 @@ pub enum Property {
     /// A fork is reported, and neither branch is used afterwards.
     P5,
     NoFalseAlert,
+    /// Mail that a hub or its recipient holds outlasts its sender's restore, and queues count no other.
+    NoSilentLoss,
     /// A condition on which the promises rest, and whose violation breaks one after further faults.
     Invariant,
     /// Once the faults have ended, agents attach and messages are delivered.
@@ -97,6 +100,7 @@ pub(crate) fn check_records<'a>(
         (Property::P4, &mut tasks::TaskCheck::default()),
         (Property::P5, &mut duplicity::DuplicityCheck::default()),
         (Property::NoFalseAlert, &mut alerts::AlertCheck),
+        (Property::NoFalseAlert, &mut held_mail::DeadLetterCheck),
         (Property::Invariant, &mut claim_invariants::ClaimInvariants::default()),
         (Property::Invariant, &mut view_invariants::ViewInvariants::default()),
     ];

@@ -50,7 +50,8 @@ impl Driver {
         self.require_within(timeout, Property::Progress, Self::check_outcomes)?;
         self.exchange_new_messages(timeout, MAX_EXCHANGE_COUNT)?;
         self.require_within(timeout, Property::P3, Self::check_tasks)?;
-        self.check_deadlines().map_err(|detail| (Property::P3, detail))
+        self.check_deadlines().map_err(|detail| (Property::P3, detail))?;
+        self.require_within(timeout, Property::NoSilentLoss, Self::check_held_mail)
     }
 
     /// Progress must not depend on the direct path between two hubs, if there is a third.
@@ -82,6 +83,12 @@ impl Driver {
         self.count_exemption(exemption);
         self.forget_agent(id);
         true
+    }
+
+    fn check_held_mail(&mut self) -> Result<(), String> {
+        let mut agents = self.agents.clone();
+        agents.retain(|agent| !self.is_frozen(agent));
+        self.simulation.check_held_mail(&agents)
     }
 
     fn check_deadlines(&mut self) -> Result<(), String> {

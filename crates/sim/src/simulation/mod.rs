@@ -303,6 +303,9 @@ impl Simulation {
         if let (Host::Hub(hub), Some(link), Packet::Frame(frame)) = (host, link, &packet) {
             self.world.record_received_frame(hub, link, frame);
         }
+        if let (Host::Node(node), Some(link), Packet::Frame(frame)) = (host, link, &packet) {
+            self.world.record_received_copies(node, link, frame);
+        }
         self.control_host(host, |process, world| {
             let link = link.or_else(|| {
                 let link = process.accept_link();

@@ -15,6 +15,7 @@ use super::pruning::{delete_record, may_have_been_skipped, may_have_pruned_first
 use super::receipts::{build_receipt, queue_outcome};
 use super::send_comparison::{RecordedSend, SendRelation};
 use super::sender_checks::is_blocked;
+use super::superseded_copies::SupersededCopies;
 use super::tables::{
     AcceptedCopy, BODIES, FINISHED, FinishedMessage, InboxKey, InboxMessage, LATER_NOTICES, Link,
     State, StoredBody, delete_body, has_large_body, read_body,
@@ -27,6 +28,7 @@ use crate::messaging::transport::{AcceptedMessage, Receipt};
 pub(super) struct Recorder<'a> {
     pub backlog: &'a mut Backlog,
     pub barriers: &'a mut MailboxBarriers,
+    pub superseded_copies: &'a mut SupersededCopies,
     pub admission: &'a Admission,
     /// The latest expiry of any deleted record.
     pub pruned_until: Timestamp,
@@ -35,14 +37,21 @@ pub(super) struct Recorder<'a> {
 impl Recorder<'_> {
     pub fn record_message(&mut self, services: &mut Services, accepted: AcceptedMessage) {
         let header = accepted.header;
-        let key =
-            InboxKey { agent: header.recipient, sender: header.sender, id: header.message_id };
+        let key = InboxKey::from(&header);
         let send = accepted.content.send;
         if accepted.content.task.is_some_and(|part| !part.is_update()) {
             // The answer can then arrive before the first poll.
             self.barriers.try_pass_barrier(services, key, accepted.sender.home, send);
         }
+        let replaced_copies =
+            self.superseded_copies.list_replaced(services.store(), &header, &accepted.content);
         let disposition = self.record_copy(services, key, accepted);
+        for replaced in replaced_copies {
+            self.backlog.resealing_timers.record_progress(key.sender, services.now().monotonic);
+            if !matches!(disposition, Some(Disposition::Rejected { .. })) {
+                self.superseded_copies.delete_replaced(services.store_mut(), replaced);
+            }
+        }
         self.backlog.gaps.notify_successors(key);
         if let Some(disposition) = disposition {
             let receipt = build_receipt(key, header.expires_at, disposition);
@@ -69,6 +78,9 @@ impl Recorder<'_> {
         let relation = (finished
             .map(|finished| compare_with_finished(services, &finished, &accepted)))
         .or_else(|| Some(compare_with_unfinished(services, message.as_ref()?, &accepted)));
+        if relation.is_some() {
+            self.backlog.resealing_timers.record_progress(key.sender, services.now().monotonic);
+        }
         let is_request = accepted.content.task.is_some_and(|part| !part.is_update());
         let reason = match (relation, finished, message) {
             (Some(Earlier), ..) => FailureReason::Expired,
@@ -262,21 +274,10 @@ impl Recorder<'_> {
             .map(|hub_time| hub_time.max(services.now().wall));
         let body_number = self.backlog.add_body(services.store_mut(), key, &copy, &body);
         InboxMessage {
-            body_number,
-            send,
-            release_count: 0,
             arrival_run_time: Some(services.expiry_time().run_time),
             arrival_wall_time,
-            copy,
-            state: State::Queued,
-            position: None,
-            ordinal: None,
-            link,
-            task_context: None,
             recipient_sequence_number,
-            is_extended: false,
-            failed_attempt_count: 0,
-            dead_letter_reason: None,
+            ..InboxMessage::new(body_number, send, copy, link)
         }
     }
 
@@ -294,6 +295,9 @@ impl Recorder<'_> {
         if link.sender_sequence_number < message.link.sender_sequence_number {
             return None;
         }
+        if message.is_stranded() {
+            self.backlog.await_copy(services, key, &mut message);
+        }
         message.send.merge_send(accepted.content.send);
         let has_had_effect = message.is_claimed() || message.task_context.is_some();
         let reason = if self.backlog.is_abandoned(key, &message) {
@@ -302,7 +306,7 @@ impl Recorder<'_> {
             find_arrival_failure(services, key, &accepted).filter(|_| !has_had_effect)
         };
         if let Some(reason) = reason {
-            self.backlog.fail_message(services, key, message, reason);
+            self.backlog.record_failure(services, key, message, reason);
             return None;
         }
         if accepted.content.is_withdrawn {

@@ -1,22 +1,29 @@
 //! Messages that a handler may have processed without an acknowledgement. Only an operator, who can
 //! find out what the handler did, has them offered again.
+//!
+//! An **unverified** dead letter instead shows a message that a restored sender has not sealed again.
+//! It is never offered, and records no outcome: the row from which it was made stays until its expiry, and
+//! shares its body. A later copy therefore withdraws the dead letter, and is offered as usual.
 
 use std::ops::Bound;
 use std::time::Duration;
 
 use zoweave_client::types::limits::TARGET_RESPONSE_BYTES;
 use zoweave_client::types::{
-    ApiError, BatchResults, DeadLetter, DeliveryKey, ErrorCode, ListQuery, Page,
+    ApiError, BatchResults, DeadLetter, DeliveryKey, ErrorCode, EventData, ListQuery, Page,
 };
+use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::{AgentId, FailureReason, Instant, SendId};
 use zoweave_runtime::Store;
+use zoweave_runtime::store::Account;
 
-use super::backlog::{Backlog, build_finished_account};
+use super::backlog::{Backlog, build_finished_account, build_unverified_account};
 use super::dispatch::build_received_message;
 use super::sender_checks::{SenderStatus, check_sender};
+use super::superseded_copies::list_superseded_copies;
 use super::tables::{
-    DEAD_LETTER_EXPIRY, DEAD_LETTERS, DeadLetterKey, InboxKey, InboxMessage, StoredBody,
-    StoredDeadLetter, UNCHECKED_RETRIES, delete_body, read_body,
+    DEAD_LETTER_EXPIRY, DEAD_LETTERS, DeadLetterKey, InboxKey, InboxMessage, State, StoredBody,
+    StoredDeadLetter, UNCHECKED_RETRIES, UNFINISHED, delete_body, read_body,
 };
 use crate::messaging::expiry::ExpiryIndex;
 use crate::messaging::services::Services;
@@ -43,22 +50,60 @@ impl DeadLetters {
         reason: FailureReason,
     ) {
         services.context.counters.dead_letter_count += 1;
+        let (send_id, unverified) = (message.send.id, message.is_stranded());
+        if let Some(agent) = services.get_agent_name(key.agent) {
+            let InboxKey { sender, id, .. } = key;
+            services.context.publish(EventData::DeadLetter {
+                agent,
+                sender,
+                id,
+                send_id,
+                reason,
+                unverified,
+            });
+        }
         let failed_at = services.now().wall;
         let retained_until = services.context.io.clock.run_time() + RETENTION;
-        let store = services.store_mut();
-        let account = build_finished_account(message.copy.sender_hub, key.sender);
-        let key = (key, message.send.id);
-        // Only a faulty sender uses a send id twice.
-        if let Some(earlier) = store.get(&DEAD_LETTERS, &key) {
-            delete_dead_letter(store, key, &earlier);
+        let (store, key) = (services.store_mut(), (key, send_id));
+        match store.get(&DEAD_LETTERS, &key) {
+            Some(earlier) if earlier.message.body_number == message.body_number => {
+                remove_dead_letter(store, key, &earlier)
+            }
+            // Only a faulty sender uses a send id twice.
+            Some(earlier) => delete_dead_letter(store, key, &earlier),
+            None => {}
         }
-        store.charge_account(&account, message.copy.size_bytes.into());
+        store.charge_account(&build_account(key, &message), message.copy.size_bytes.into());
         store.put(
             &DEAD_LETTERS,
             &key,
             &StoredDeadLetter { reason, failed_at, retained_until, message },
         );
         self.expiry.insert(store, retained_until, key);
+    }
+
+    /// Gives `message` an unverified dead letter, once, if its sender may have lost it. Returns whether
+    /// it is reported, which the caller stores.
+    pub fn report_if_lost(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        message: &InboxMessage,
+    ) -> bool {
+        if message.is_reported() || !may_be_lost(services, key, message) {
+            return message.is_reported();
+        }
+        // A superseded key must not replace any dead letter.
+        if !services.store().contains(&DEAD_LETTERS, &(key, message.send.id)) {
+            let state = State::Stranded { is_reported: true };
+            self.add_message(
+                services,
+                key,
+                InboxMessage { state, ..message.clone() },
+                FailureReason::SenderRestored,
+            );
+        }
+        true
     }
 
     pub fn prune_expired(&mut self, services: &mut Services) {
@@ -77,6 +122,26 @@ impl DeadLetters {
     }
 }
 
+/// Whether the sender has recovered from a possible restore since it sealed the stored copy. Any
+/// other sender still has the message, and learns its outcome.
+pub(super) fn may_be_lost(services: &mut Services, key: InboxKey, message: &InboxMessage) -> bool {
+    let peer = services.pins.get_peer(services.context, key.sender);
+    peer.is_some_and(|peer| message.copy.sender_tip.sequence_number < peer.fence)
+        && !mutation::is_removed(Rule::StrandedMessageIsReported)
+}
+
+/// Whether a dead letter shares the body of `message`.
+pub(super) fn has_dead_letter(store: &Store, key: InboxKey, message: &InboxMessage) -> bool {
+    get_shared_dead_letter(store, key, message).is_some()
+}
+
+/// Removes the unverified dead letter of `message`, which keeps its body.
+pub(super) fn withdraw_dead_letter(store: &mut Store, key: InboxKey, message: &InboxMessage) {
+    if let Some(dead_letter) = get_shared_dead_letter(store, key, message) {
+        remove_dead_letter(store, (key, message.send.id), &dead_letter);
+    }
+}
+
 /// A task's result or question stays readable through its task.
 pub(super) fn delete_dead_letters(
     backlog: &mut Backlog,
@@ -86,7 +151,9 @@ pub(super) fn delete_dead_letters(
     let delete_one = |delivery_key| {
         let (key, dead_letter) = find_dead_letter(services, &delivery_key)?;
         remove_dead_letter(services.store_mut(), key, &dead_letter);
-        backlog.task_results.release_body(services, key.0, dead_letter.message);
+        if !is_body_shared(services.store(), key.0, &dead_letter.message) {
+            backlog.task_results.release_body(services, key.0, dead_letter.message);
+        }
         Ok(delivery_key)
     };
     keys.into_iter().map(delete_one).collect()
@@ -112,6 +179,13 @@ fn retry_dead_letter(
 ) -> Result<(), ApiError> {
     let ((key, send_id), dead_letter) = find_dead_letter(services, delivery_key)?;
     let StoredDeadLetter { reason, mut message, .. } = dead_letter.clone();
+    if message.is_stranded() {
+        let message = format!(
+            "dead letter {} is unverified, so it cannot be retried: its sender {} was restored, and has revoked the key that signed it",
+            key.id, key.sender
+        );
+        return Err(ApiError::new(ErrorCode::InvalidState, message));
+    }
     if let Some(part) = message.copy.task {
         let task = part.compute_task_id(key.sender, key.id);
         let message = format!("message {} belongs to task {task}, so it cannot be retried", key.id);
@@ -179,11 +253,11 @@ pub(super) fn list_dead_letters(
         } else {
             read_body(services.store(), &message)
         };
-        let payload_damaged = body.is_none();
+        let (payload_damaged, unverified) = (body.is_none(), message.is_stranded());
         let message = build_received_message(services, key, &message, body.unwrap_or_default());
         let Some(message) = message else { continue };
         byte_count += message.payload.bytes.len();
-        items.push(DeadLetter { reason, failed_at, payload_damaged, message });
+        items.push(DeadLetter { reason, failed_at, payload_damaged, unverified, message });
         if items.len() == query.limit || byte_count >= TARGET_RESPONSE_BYTES {
             return Ok(Page {
                 items,
@@ -224,16 +298,39 @@ fn find_dead_letter(
 
 fn delete_dead_letter(store: &mut Store, key: DeadLetterKey, dead_letter: &StoredDeadLetter) {
     remove_dead_letter(store, key, dead_letter);
-    delete_body(store, &dead_letter.message);
+    if !is_body_shared(store, key.0, &dead_letter.message) {
+        delete_body(store, &dead_letter.message);
+    }
+}
+
+fn get_shared_dead_letter(
+    store: &Store,
+    key: InboxKey,
+    message: &InboxMessage,
+) -> Option<StoredDeadLetter> {
+    let dead_letter = store.get(&DEAD_LETTERS, &(key, message.send.id));
+    dead_letter.filter(|dead_letter| dead_letter.message.body_number == message.body_number)
+}
+
+/// Whether the row from which the dead letter `message` was made still exists.
+fn is_body_shared(store: &Store, key: InboxKey, message: &InboxMessage) -> bool {
+    message.is_stranded()
+        && (list_superseded_copies(store, key).into_iter().map(|(_, copy)| copy))
+            .chain(store.get(&UNFINISHED, &key))
+            .any(|row| row.body_number == message.body_number)
+}
+
+fn build_account((key, _): DeadLetterKey, message: &InboxMessage) -> Account {
+    match message.is_stranded() {
+        true => build_unverified_account(message.copy.sender_hub, key.sender),
+        false => build_finished_account(message.copy.sender_hub, key.sender),
+    }
 }
 
 /// Keeps the body.
 fn remove_dead_letter(store: &mut Store, key: DeadLetterKey, dead_letter: &StoredDeadLetter) {
-    let copy = &dead_letter.message.copy;
-    store.release_account(
-        &build_finished_account(copy.sender_hub, key.0.sender),
-        copy.size_bytes.into(),
-    );
+    let message = &dead_letter.message;
+    store.release_account(&build_account(key, message), message.copy.size_bytes.into());
     store.delete(&DEAD_LETTERS, &key);
     store.delete(&DEAD_LETTER_EXPIRY, &(dead_letter.retained_until, key));
 }

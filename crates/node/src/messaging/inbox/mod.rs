@@ -8,6 +8,7 @@
 //! | [`Recorder`] | Records a copy as a new message, a duplicate or a failure |
 //! | [`Backlog`] | Keeps the unfinished messages in order, and replaces each with its outcome |
 //! | [`Dispatcher`] | Claims and offers messages, and applies consumers' settlements |
+//! | [`SupersededCopies`] | Keeps the bodies that arrive under a revoked key, in case their sender has lost them |
 //! | [`Pruner`], [`Sweeps`] | Fail the messages that no consumer may get, and delete old records |
 //! | [`ClaimCollections`], [`ReceiptResealing`] | Repeat recorded outcomes for the session log and for senders |
 
@@ -26,8 +27,10 @@ mod pruning;
 mod queues;
 mod receipt_resealing;
 mod receipts;
+mod resealing_timers;
 mod send_comparison;
 mod sender_checks;
+mod superseded_copies;
 mod sweeps;
 mod tables;
 mod task_effects;
@@ -36,7 +39,7 @@ mod unused_queues;
 
 use zoweave_client::types::{ApiError, TaskDetails};
 use zoweave_protocol::wire::relay::{Location, Probe, Refusal, StreamId, TransferAnswer};
-use zoweave_protocol::{AgentId, Instant, MessageId, Name, Timestamp};
+use zoweave_protocol::{AgentId, EnvelopeHeader, Instant, MessageId, Name, Timestamp};
 use zoweave_runtime::{LinkId, RequestId, Store};
 
 use self::admission::{Admission, LinkStream};
@@ -49,6 +52,7 @@ use self::logged_claims::ClaimCollections;
 use self::pruning::Pruner;
 pub(super) use self::receipt_resealing::ReceiptResealing;
 pub(super) use self::send_comparison::{derive_legacy_send_id, find_answered_expiry, is_claimed};
+use self::superseded_copies::SupersededCopies;
 use self::sweeps::Sweeps;
 pub(super) use self::tables::TaskStream;
 use super::services::Services;
@@ -56,11 +60,14 @@ use super::tasks::{Task, TaskKey};
 use super::transport::AcceptedMessage;
 use super::usage::Usage;
 use crate::command::InboxCommand;
+use zoweave_protocol::content::MessageContent;
+use zoweave_runtime::store::AdmissionError;
 
 pub(super) struct Inbox {
     backlog: Backlog,
     admission: Admission,
     dispatcher: Dispatcher,
+    superseded_copies: SupersededCopies,
     pruner: Pruner,
     sweeps: Sweeps,
     claim_collections: ClaimCollections,
@@ -69,9 +76,10 @@ pub(super) struct Inbox {
 
 impl Inbox {
     pub fn load(store: &Store, now: Instant) -> Self {
-        let (backlog, mut sweeps) = (Backlog::load(store, now), Sweeps::default());
+        let (mut backlog, mut sweeps) = (Backlog::load(store, now), Sweeps::default());
         backlog.iter_abandoned_agents().for_each(|agent| sweeps.start_sweep(agent));
         Self {
+            superseded_copies: SupersededCopies::load(&mut backlog, store, now),
             backlog,
             admission: Admission::default(),
             dispatcher: Dispatcher::default(),
@@ -99,18 +107,29 @@ impl Inbox {
         stream: LinkStream,
         accepted: AcceptedMessage,
     ) -> TransferAnswer {
-        let Self { backlog, admission, dispatcher, pruner, .. } = self;
+        let Self { backlog, admission, dispatcher, superseded_copies, pruner, .. } = self;
         if let Err(refusal) = admission.admit_message(backlog, services, stream, &accepted) {
             return TransferAnswer::Refused(refusal);
         }
         let queue = (accepted.header.recipient, accepted.content.queue.clone());
         let reserve_charge = admission.compute_reserve_charge(backlog, services, &accepted);
         let (barriers, pruned_until) = (&mut dispatcher.barriers, pruner.pruned_until());
-        Recorder { backlog, barriers, admission, pruned_until }.record_message(services, accepted);
+        Recorder { backlog, barriers, superseded_copies, admission, pruned_until }
+            .record_message(services, accepted);
         if let Some(byte_count) = reserve_charge {
             admission.charge_reserve(services.now().monotonic, byte_count);
         }
         TransferAnswer::Accepted(admission.update_credit(backlog, services, stream, queue))
+    }
+
+    /// Keeps the body of a rejected copy. After an error the hub must keep the copy instead.
+    pub fn keep_superseded_copy(
+        &mut self,
+        services: &mut Services,
+        header: &EnvelopeHeader,
+        content: MessageContent,
+    ) -> Result<(), AdmissionError> {
+        self.superseded_copies.add_copy(&mut self.backlog, services, header, content)
     }
 
     pub fn answer_probe(&self, services: &mut Services, probe: &Probe) -> Location {
@@ -165,9 +184,11 @@ impl Inbox {
     pub fn flush(&mut self, services: &mut Services) {
         let Self { backlog, dispatcher, .. } = self;
         self.pruner.prune_expired(backlog, services);
+        self.superseded_copies.prune_expired(backlog, services);
         backlog.dead_letters.prune_expired(services);
         backlog.task_results.prune_expired(services);
         self.sweeps.continue_sweeps(backlog, services);
+        resealing_timers::continue_resealing_scan(backlog, services, &self.admission);
         backlog.resume_pending_checks(services.now().monotonic);
         backlog.requeue_delayed_messages(services);
         unused_queues::fail_requests_of_unused_queues(backlog, services);
@@ -183,6 +204,7 @@ impl Inbox {
             self.backlog.next_timeout(),
             self.dispatcher.settlements.next_timeout(),
             self.admission.next_timeout(),
+            self.superseded_copies.next_timeout(),
         ];
         timeouts.into_iter().flatten().min()
     }
@@ -198,6 +220,7 @@ impl Inbox {
 
     pub fn handle_attach(&mut self, services: &mut Services, agent: AgentId) {
         self.backlog.unreported_releases.handle_attach(services, agent);
+        self.backlog.resealing_timers.handle_attach(agent, services.now().monotonic);
         self.receipt_resealing.handle_attach(agent);
         self.dispatcher.handle_attach(&mut self.backlog, services, agent);
     }
@@ -240,6 +263,13 @@ impl Inbox {
         sender: Option<AgentId>,
     ) {
         self.sweeps.handle_access_change(&mut self.backlog, services, agent, sender);
+    }
+
+    /// `sender` has rotated or is duplicitous, so its stored messages need new copies.
+    pub fn handle_revoked_key(&mut self, sender: AgentId, now: Instant) {
+        if self.backlog.accounts.has_sender(sender) || self.superseded_copies.has_sender(sender) {
+            self.backlog.resealing_timers.restart_timer(sender, now);
+        }
     }
 
     pub fn handle_finished_lookup(&mut self, sender: AgentId) {

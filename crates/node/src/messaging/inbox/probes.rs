@@ -15,7 +15,7 @@ pub(super) fn answer_probe(
     services: &mut Services,
     Probe { header, purpose, .. }: &Probe,
 ) -> Location {
-    let key = InboxKey { agent: header.recipient, sender: header.sender, id: header.message_id };
+    let key = InboxKey::from(header);
     // Only the sender's own hub has seen that the message exists.
     let sender = services.pins.get_peer(services.context, header.sender);
     if sender.is_none_or(|sender| sender.home != header.sender_hub) {
@@ -29,7 +29,7 @@ pub(super) fn answer_probe(
             _ if needs_link || message.dead_letter_reason.is_some() => Location::Missing,
             _ if may_have_moved(header, message.link, message.copy.expires_at) => Location::Missing,
             State::Claimed { .. } => Location::Claimed,
-            State::AwaitingCopy => Location::Missing,
+            State::AwaitingCopy | State::Stranded { .. } => Location::Missing,
             _ => Location::Queued,
         };
     }

@@ -8,8 +8,8 @@ use zoweave_client::types::{
 use zoweave_protocol::content::{MessageBody, TaskPart};
 use zoweave_protocol::expiry_chain::ExpiryChain;
 use zoweave_protocol::{
-    AgentId, Failure, FailureReason, HubId, MessageId, Name, SendId, TaskId, TaskState, Timestamp,
-    Tip,
+    AgentId, EnvelopeHeader, Failure, FailureReason, HubId, MessageId, Name, SendId, TaskId,
+    TaskState, Timestamp, Tip,
 };
 use zoweave_runtime::store::{Key, MAX_SMALL_ITEM_BYTES, StoreError};
 use zoweave_runtime::{Store, Table};
@@ -20,7 +20,7 @@ use crate::table_ids;
 
 pub(super) const UNFINISHED: Table<InboxKey, InboxMessage> =
     Table::new(table_ids::INBOX_UNFINISHED);
-/// The bodies of unfinished messages, dead letters and task results, by [`InboxMessage::body_number`].
+/// The bodies of all rows that hold an [`InboxMessage`], by [`InboxMessage::body_number`].
 pub(super) const BODIES: Table<u64, StoredBody> = Table::new(table_ids::INBOX_BODIES);
 /// Replaces the notice of a large row of [`BODIES`], which a full disk cannot write again.
 pub(super) const LATER_NOTICES: Table<u64, Bytes> = Table::new(table_ids::INBOX_LATER_NOTICES);
@@ -37,6 +37,11 @@ pub(super) const DEAD_LETTERS: Table<DeadLetterKey, StoredDeadLetter> =
     Table::new(table_ids::DEAD_LETTERS_BY_SEND);
 pub(super) const DEAD_LETTER_EXPIRY: Table<(Timestamp, DeadLetterKey), ()> =
     Table::new(table_ids::DEAD_LETTER_EXPIRY_BY_SEND);
+/// The copies that arrived under a superseded key. Each is in the state [`State::Stranded`].
+pub(super) const SUPERSEDED_COPIES: Table<SupersededKey, InboxMessage> =
+    Table::new(table_ids::INBOX_SUPERSEDED_COPIES);
+pub(super) const SUPERSEDED_EXPIRY: Table<(Timestamp, SupersededKey), ()> =
+    Table::new(table_ids::INBOX_SUPERSEDED_EXPIRY);
 /// The body numbers of the dead letters that were retried with `skip_sender_check`.
 pub(super) const UNCHECKED_RETRIES: Table<u64, ()> = Table::new(table_ids::UNCHECKED_RETRIES);
 /// An agent's messages below this body number are dead letters, which a sweep has yet to move.
@@ -54,6 +59,8 @@ pub(super) const TASK_RESULT_EXPIRY: Table<(Timestamp, ResultKey), ()> =
 /// Dead letters and results outlast their message's expiry, after which its id can be used again.
 pub(super) type DeadLetterKey = (InboxKey, SendId);
 pub(super) type ResultKey = (InboxKey, TaskId);
+/// With the hash of the encoded [`MessageBody`], so that a forged body cannot displace the genuine one.
+pub(super) type SupersededKey = (InboxKey, [u8; 32]);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct InboxKey {
@@ -150,6 +157,12 @@ pub(super) enum State {
     },
     /// Waits for a timer, or for the next start.
     Delayed,
+    /// As `AwaitingCopy`, but no copy is expected, so its queue does not count it. A dead letter with
+    /// this state is unverified.
+    Stranded {
+        /// It has had an unverified dead letter, which its owner may have deleted.
+        is_reported: bool,
+    },
 }
 
 /// What happens to a consumer's claims when it stops calling.
@@ -289,7 +302,33 @@ impl Key for InboxKey {
     }
 }
 
+impl From<&EnvelopeHeader> for InboxKey {
+    fn from(header: &EnvelopeHeader) -> Self {
+        Self { agent: header.recipient, sender: header.sender, id: header.message_id }
+    }
+}
+
 impl InboxMessage {
+    pub fn new(body_number: u64, send: RecordedSend, copy: AcceptedCopy, link: Link) -> Self {
+        Self {
+            body_number,
+            send,
+            release_count: 0,
+            arrival_run_time: None,
+            arrival_wall_time: None,
+            copy,
+            state: State::Queued,
+            position: None,
+            ordinal: None,
+            link,
+            task_context: None,
+            recipient_sequence_number: 0,
+            is_extended: false,
+            failed_attempt_count: 0,
+            dead_letter_reason: None,
+        }
+    }
+
     /// Returns the `restart_count` with which the message is offered to the consumer of its claim.
     pub fn count_restarts(&self, store: &Store, agent: AgentId) -> u32 {
         match (&self.state, self.task_context) {
@@ -325,6 +364,15 @@ impl InboxMessage {
     /// Returns whether another consumer's death under `lease` makes the message a dead letter.
     pub fn is_last_attempt(&self, lease: Lease) -> bool {
         self.failed_attempt_count >= lease.max_attempts.saturating_sub(1)
+    }
+
+    pub fn is_stranded(&self) -> bool {
+        matches!(self.state, State::Stranded { .. })
+    }
+
+    /// Whether an unverified dead letter may share the message's body.
+    pub fn is_reported(&self) -> bool {
+        self.state == State::Stranded { is_reported: true }
     }
 
     pub fn is_claimed(&self) -> bool {

@@ -18,7 +18,7 @@ use zoweave_protocol::wire::relay::{
 };
 use zoweave_protocol::{
     AgentId, DecryptionKey, Digest, Envelope, EnvelopeHeader, EnvelopeKey, EnvelopeKind, Instant,
-    Tip, codec,
+    PublicKey, Tip, codec,
 };
 use zoweave_runtime::LinkId;
 use zoweave_runtime::flow_control::AckQueue;
@@ -76,9 +76,18 @@ impl Arrival {
     }
 }
 
+enum Signer {
+    Verified(VerifiedSender),
+    /// The envelope is rejected for `reason`, and is opened only to keep its body.
+    Superseded {
+        signing_key: PublicKey,
+        reason: String,
+    },
+}
+
 struct CheckedArrival {
     arrival: Arrival,
-    sender: VerifiedSender,
+    signer: Signer,
     decryption_key: DecryptionKey,
 }
 
@@ -88,7 +97,10 @@ impl CheckedArrival {
         OpenRequest {
             envelope: Envelope { sealed: std::mem::take(&mut envelope.sealed), ..envelope.clone() },
             decryption_key: self.decryption_key.clone(),
-            sender_key: self.sender.signing_key,
+            sender_key: match self.signer {
+                Signer::Verified(VerifiedSender { signing_key, .. })
+                | Signer::Superseded { signing_key, .. } => signing_key,
+            },
         }
     }
 }
@@ -214,12 +226,19 @@ impl Receiver {
             .opener
             .open_batch(unopened.map(CheckedArrival::take_request).collect())
             .into_iter();
-        for CheckedArrival { mut arrival, sender, .. } in checked {
+        for CheckedArrival { mut arrival, signer, .. } in checked {
             let result = arrival
                 .content
                 .take()
                 .or_else(|| results.next())
                 .expect("each request has a result");
+            let sender = match signer {
+                Signer::Verified(sender) => sender,
+                Signer::Superseded { reason, .. } => {
+                    self.reject_superseded(services, inbox, outbox, arrival, result.ok(), reason);
+                    continue;
+                }
+            };
             let header = &arrival.transfer.envelope.header;
             let result = result.map_err(|error| error.to_string()).and_then(|content| {
                 transmitter.record_peer_pin(header);
@@ -312,7 +331,20 @@ impl Receiver {
                 self.postpone_arrival(services, outbox, arrival, error.to_string());
                 return None;
             }
-            SenderCheck::Reject(error) => (Rejection::SenderNotVerified, error.to_string()),
+            SenderCheck::Reject(error) => {
+                if header.kind == EnvelopeKind::Message
+                    && let Some(signing_key) =
+                        services.pins.find_superseded_key(services.context, header)
+                    && let Some(decryption_key) = get_decryption_key(services, header)
+                {
+                    let signer = Signer::Superseded { signing_key, reason: error.to_string() };
+                    return self.open_if_large(
+                        services,
+                        CheckedArrival { arrival, signer, decryption_key },
+                    );
+                }
+                (Rejection::SenderNotVerified, error.to_string())
+            }
             SenderCheck::Accept(_) if let Some(token) = ReceiptToken::from_envelope(envelope) => {
                 if outbox.redeem_token(services, header, token) {
                     transmitter.record_peer_pin(header);
@@ -326,20 +358,41 @@ impl Receiver {
                 )
             }
             SenderCheck::Accept(sender) => {
-                let (store, number) = (services.store(), header.encryption_sequence_number);
-                let key = services.identity.get_decryption_key(store, header.recipient, number);
-                if let Some(decryption_key) = key {
+                if let Some(decryption_key) = get_decryption_key(services, header) {
+                    let signer = Signer::Verified(sender);
                     return self.open_if_large(
                         services,
-                        CheckedArrival { arrival, sender, decryption_key },
+                        CheckedArrival { arrival, signer, decryption_key },
                     );
                 }
+                let number = header.encryption_sequence_number;
                 (Rejection::Unreadable, format!("no key for encryption_sequence_number {number}"))
             }
         };
         self.reject_envelope(services, outbox, header, rejection, reason);
         self.answer_arrival(&arrival, TransferAnswer::ACCEPTED);
         None
+    }
+
+    /// Rejects a copy under a superseded key. `content` is present if its signature verifies.
+    fn reject_superseded(
+        &mut self,
+        services: &mut Services,
+        inbox: &mut Inbox,
+        outbox: &mut Outbox,
+        arrival: Arrival,
+        content: Option<Bytes>,
+        reason: String,
+    ) {
+        let header = &arrival.transfer.envelope.header;
+        if let Some(Ok(content)) = content.map(|content| decode_message(services, header, &content))
+            && let Err(error) = inbox.keep_superseded_copy(services, header, content)
+        {
+            let reason = format!("{reason}, and the body cannot be kept: {error}");
+            return self.postpone_arrival(services, outbox, arrival, reason);
+        }
+        self.reject_envelope(services, outbox, header, Rejection::SenderNotVerified, reason);
+        self.answer_arrival(&arrival, TransferAnswer::ACCEPTED);
     }
 
     /// Leaves the envelope at the hub, since its sender may be offline, and also asks for a new copy.
@@ -474,6 +527,24 @@ fn check_recipient(
     }
 }
 
+fn get_decryption_key(services: &Services, header: &EnvelopeHeader) -> Option<DecryptionKey> {
+    services.identity.get_decryption_key(
+        services.store(),
+        header.recipient,
+        header.encryption_sequence_number,
+    )
+}
+
+fn decode_message(
+    services: &Services,
+    header: &EnvelopeHeader,
+    content: &Bytes,
+) -> Result<MessageContent, Box<dyn std::error::Error>> {
+    let content: MessageContent = codec::decode_shared(content)?;
+    content.check_limits(header.expires_at, services.now().wall)?;
+    Ok(content)
+}
+
 fn dispatch_content(
     services: &mut Services,
     inbox: &mut Inbox,
@@ -485,8 +556,7 @@ fn dispatch_content(
     let header = arrival.transfer.envelope.header;
     match header.kind {
         EnvelopeKind::Message => {
-            let content: MessageContent = codec::decode_shared(content)?;
-            content.check_limits(header.expires_at, services.now().wall)?;
+            let content = decode_message(services, &header, content)?;
             services.tasks.handle_peer_fence(services.context, header.sender, content.sender_fence);
             services.receipts.tokens.record_offer(&header, &content);
             let accepted = AcceptedMessage { header, sender, content };

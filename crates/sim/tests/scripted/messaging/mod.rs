@@ -21,6 +21,7 @@ mod receipt_tokens;
 mod resend;
 mod resource_properties;
 mod restore;
+mod restored_senders;
 mod reused_keys;
 mod reused_task_ids;
 mod send_identity;

@@ -40,7 +40,7 @@ pub(super) struct InboxDemand {
 impl From<&AcceptedMessage> for InboxDemand {
     fn from(AcceptedMessage { header, sender, content, .. }: &AcceptedMessage) -> Self {
         Self {
-            key: InboxKey { agent: header.recipient, sender: header.sender, id: header.message_id },
+            key: InboxKey::from(header),
             hub: sender.home,
             queue: content.queue.clone(),
             link: build_link(header, content),

@@ -151,6 +151,12 @@ impl Admission {
         credit
     }
 
+    /// Returns the senders whose mail may wait at the hub for credit.
+    pub fn list_withheld_senders(&self) -> HashSet<AgentId> {
+        let streams = self.full_queues.values().flat_map(|queue| &queue.streams);
+        streams.chain(self.refused.keys()).map(|(_, stream)| stream.sender).collect()
+    }
+
     pub fn reset_credit(&mut self, link: LinkId) {
         let Self { full_queues, refused, resuming, .. } = self;
         resuming.retain(|stream, _| stream.0 != link);
@@ -311,7 +317,7 @@ fn has_record(
     services: &Services,
     AcceptedMessage { header, .. }: &AcceptedMessage,
 ) -> bool {
-    let key = InboxKey { agent: header.recipient, sender: header.sender, id: header.message_id };
+    let key = InboxKey::from(header);
     backlog.get_unfinished(services.store(), key).is_some()
         || services.store().contains(&FINISHED, &key)
 }

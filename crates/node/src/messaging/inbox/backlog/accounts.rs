@@ -16,6 +16,8 @@ pub struct Accounts {
     queues: UsageMap<QueueKey>,
     /// The claimed part of `queues`.
     claims: UsageMap<QueueKey>,
+    /// The stranded messages, which `queues` omits.
+    stranded: Usage,
     senders: UsageMap<AgentId>,
     /// A hub and its nodes can invent any number of senders.
     sender_hubs: UsageMap<HubId>,
@@ -46,8 +48,22 @@ impl Accounts {
         self.claims.remove_message((key.agent, copy.queue.clone()), 0);
     }
 
+    pub(super) fn add_stranded(&mut self, key: InboxKey, copy: &AcceptedCopy) {
+        self.queues.remove_message((key.agent, copy.queue.clone()), copy.size_bytes);
+        self.stranded.add_message(copy.size_bytes);
+    }
+
+    pub(super) fn remove_stranded(&mut self, key: InboxKey, copy: &AcceptedCopy) {
+        self.queues.add_message((key.agent, copy.queue.clone()), copy.size_bytes);
+        self.stranded.remove_message(copy.size_bytes);
+    }
+
+    /// Returns the sum of all queues.
     pub fn total_usage(&self) -> Usage {
-        self.total
+        Usage {
+            message_count: self.total.message_count - self.stranded.message_count,
+            byte_count: self.total.byte_count - self.stranded.byte_count,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -86,6 +102,10 @@ impl Accounts {
         self.recipients.keys().copied()
     }
 
+    pub fn iter_senders(&self) -> impl Iterator<Item = AgentId> {
+        self.senders.keys().copied()
+    }
+
     pub fn iter_queues(&self) -> impl Iterator<Item = &QueueKey> {
         self.queues.keys()
     }
@@ -117,6 +137,12 @@ pub fn build_finished_root() -> Account {
 /// Holds dead letters and deduplication records.
 pub fn build_finished_account(hub: HubId, sender: AgentId) -> Account {
     build_finished_root().child(AccountKind("hub"), &hub).child(AccountKind("sender"), &sender)
+}
+
+/// Holds superseded copies and unverified dead letters, so that a stolen key blocks no genuine mail.
+pub fn build_unverified_account(hub: HubId, sender: AgentId) -> Account {
+    let root = Account::root().child(AccountKind("unverified"), &());
+    root.child(AccountKind("hub"), &hub).child(AccountKind("sender"), &sender)
 }
 
 /// It has the same depth, and so the same share of the disk, as one sender.

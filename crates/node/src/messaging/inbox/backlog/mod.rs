@@ -20,7 +20,8 @@ use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::{Store, Timers};
 
 pub(super) use self::accounts::{
-    Accounts, QueueKey, build_finished_account, build_results_account, exceeds_results_quota,
+    Accounts, QueueKey, build_finished_account, build_results_account, build_unverified_account,
+    exceeds_results_quota,
 };
 use self::gaps::Gaps;
 pub(super) use self::outcomes::store_outcome;
@@ -28,9 +29,10 @@ use self::streams::Streams;
 use self::task_routes::TaskRoutes;
 pub(super) use self::task_routes::UpdateStatus;
 use super::claim_markers::UnreportedReleases;
-use super::dead_letters::DeadLetters;
+use super::dead_letters::{DeadLetters, withdraw_dead_letter};
 use super::dispatch::Consumers;
 use super::expiry::MessageExpiry;
+use super::resealing_timers::ResealingTimers;
 use super::sender_checks::PendingChecks;
 use super::tables::{
     ABANDONED_BELOW, AcceptedCopy, BODIES, InboxKey, InboxMessage, Lease, State, StoredBody,
@@ -50,6 +52,7 @@ pub(super) struct Backlog {
     pub consumers: Consumers,
     pub task_routes: TaskRoutes,
     pub pending_checks: PendingChecks,
+    pub resealing_timers: ResealingTimers,
     pub unused_queues: UnusedQueues,
     pub unreported_releases: UnreportedReleases,
     pub expiry: MessageExpiry,
@@ -79,6 +82,7 @@ impl Backlog {
             consumers: Consumers::default(),
             task_routes: TaskRoutes::default(),
             pending_checks: PendingChecks::default(),
+            resealing_timers: ResealingTimers::default(),
             unused_queues: UnusedQueues::default(),
             unreported_releases: UnreportedReleases::default(),
             expiry: MessageExpiry::load(store),
@@ -96,6 +100,10 @@ impl Backlog {
         }
         backlog.consumers.start_leases(now);
         backlog
+            .accounts
+            .iter_senders()
+            .for_each(|sender| backlog.resealing_timers.restart_timer(sender, now));
+        backlog
     }
 
     pub fn get_unfinished(&self, store: &Store, key: InboxKey) -> Option<InboxMessage> {
@@ -110,8 +118,13 @@ impl Backlog {
         copy: &AcceptedCopy,
         body: &StoredBody,
     ) -> u64 {
-        store.put(&BODIES, &self.next_body_number, body);
         self.accounts.charge_message(key, copy);
+        self.store_body(store, body)
+    }
+
+    /// Returns the body's number.
+    pub fn store_body(&mut self, store: &mut Store, body: &StoredBody) -> u64 {
+        store.put(&BODIES, &self.next_body_number, body);
         self.next_body_number += 1;
         self.next_body_number - 1
     }
@@ -141,8 +154,31 @@ impl Backlog {
         position
     }
 
-    pub fn await_copy(&mut self, store: &mut Store, key: InboxKey, mut message: InboxMessage) {
-        self.set_state(store, key, &mut message, State::AwaitingCopy);
+    /// Also withdraws the unverified dead letter of a stranded message.
+    pub fn await_copy(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        message: &mut InboxMessage,
+    ) {
+        if message.is_reported() {
+            withdraw_dead_letter(services.store_mut(), key, message);
+        }
+        self.resealing_timers.restart_timer(key.sender, services.now().monotonic);
+        self.set_state(services.store_mut(), key, message, State::AwaitingCopy);
+    }
+
+    /// Stops counting an unclaimed message whose key is revoked, and reports it if its sender may have lost it.
+    pub fn strand_message(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        message: &mut InboxMessage,
+    ) {
+        let is_reported = self.dead_letters.report_if_lost(services, key, message);
+        if message.state != (State::Stranded { is_reported }) {
+            self.set_state(services.store_mut(), key, message, State::Stranded { is_reported });
+        }
     }
 
     /// Turns the row of a dead letter into one for [`Self::add_retry`], at the end of its queue.
@@ -187,6 +223,7 @@ impl Backlog {
             self.task_results.next_timeout(),
             self.delays.next(),
             self.pending_checks.next_timeout(),
+            self.resealing_timers.next_timeout(),
             self.unused_queues.next_timeout(),
         ];
         timeouts.into_iter().flatten().min()
@@ -256,6 +293,7 @@ impl Backlog {
         match &message.state {
             State::Queued | State::AwaitingCopy | State::AwaitingOwner { .. } => {}
             State::Delayed => self.delays.set(key, Instant::default()),
+            State::Stranded { .. } => self.accounts.add_stranded(key, &message.copy),
             State::Claimed { consumer, lease } => {
                 self.accounts.add_claim(key, &message.copy);
                 self.consumers.add_claim(consumer, *lease, key, message);
@@ -270,6 +308,7 @@ impl Backlog {
         match std::mem::replace(&mut message.state, State::Queued) {
             State::Queued | State::AwaitingCopy | State::AwaitingOwner { .. } => {}
             State::Delayed => self.delays.cancel(&key),
+            State::Stranded { .. } => self.accounts.remove_stranded(key, &message.copy),
             State::Claimed { consumer, .. } => {
                 self.accounts.remove_claim(key, &message.copy);
                 self.consumers.remove_claim(&consumer, position);

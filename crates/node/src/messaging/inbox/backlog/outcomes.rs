@@ -8,6 +8,7 @@ use zoweave_protocol::{AgentId, Failure, FailureReason};
 
 use super::{Backlog, build_finished_account};
 use crate::messaging::inbox::claim_markers::{find_lost_failure, is_still_released};
+use crate::messaging::inbox::dead_letters::{has_dead_letter, may_be_lost};
 use crate::messaging::inbox::logged_claims::may_have_lost_claim;
 use crate::messaging::inbox::receipts::queue_outcome;
 use crate::messaging::inbox::sender_checks::is_blocked;
@@ -65,8 +66,22 @@ impl Backlog {
         }
     }
 
-    /// Keeps the message as a dead letter if its outcome is unknown.
+    /// Keeps the message as a dead letter if its outcome is unknown, or if its sender may have lost it.
     pub fn fail_message(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        mut message: InboxMessage,
+        reason: FailureReason,
+    ) {
+        if reason == FailureReason::Expired && may_be_lost(services, key, &message) {
+            self.strand_message(services, key, &mut message);
+        }
+        self.record_failure(services, key, message, reason);
+    }
+
+    /// As [`Self::fail_message`], but a sender that may have lost the message causes no dead letter.
+    pub fn record_failure(
         &mut self,
         services: &mut Services,
         key: InboxKey,
@@ -77,7 +92,7 @@ impl Backlog {
             if message.dead_letter_reason.is_none()
                 && let Some(reason) = find_lost_failure(services, key, message.copy.expires_at)
             {
-                return self.fail_message(services, key, message, reason);
+                return self.record_failure(services, key, message, reason);
             }
             let claim =
                 services.build_claim(key.agent, key.sender, key.id, message.copy.expires_at);
@@ -127,8 +142,11 @@ impl Backlog {
         mut message: InboxMessage,
         result: Result<(), Failure>,
     ) {
+        let keeps_body = message.is_reported() && has_dead_letter(services.store(), key, &message);
         self.record_outcome(services, key, &mut message, result);
-        self.task_results.release_body(services, key, message);
+        if !keeps_body {
+            self.task_results.release_body(services, key, message);
+        }
     }
 
     /// Replaces an unfinished message's row with its deduplication record, and queues its receipt.

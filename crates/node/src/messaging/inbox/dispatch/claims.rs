@@ -147,7 +147,7 @@ impl Dispatcher {
                 expires_at,
                 Disposition::Rejected { sender_sequence_number, rejection },
             );
-            return backlog.await_copy(services.store_mut(), key, message);
+            return backlog.await_copy(services, key, &mut message);
         }
         if message.dead_letter_reason.is_none() && expires_at <= services.now().wall {
             // Either the wall clock is wrong, or the node was suspended. The steady time decides later.

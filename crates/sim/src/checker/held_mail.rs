@@ -1,0 +1,163 @@
+//! No silent loss: a message that its restored sender has lost, and that a hub or its recipient held,
+//! reaches a handler or becomes a dead letter. No other message becomes an unverified one.
+
+use zoweave_client::types::{DeadLetter, EventData, ListQuery, Page, QueueInfo};
+use zoweave_node::command::InboxCommand;
+use zoweave_protocol::{AgentId, EnvelopeHeader, FailureReason, KeyEvent, RotationReason};
+
+use super::message_model::Message;
+use super::{Check, Exemption, Model, ensure};
+use crate::history::Record;
+use crate::{Agent, Host, MessageIndex, Observation, Simulation};
+
+pub(super) struct DeadLetterCheck;
+
+impl Check<'_> for DeadLetterCheck {
+    fn check_record(&mut self, model: &Model, record: &Record) -> Result<(), String> {
+        if let Observation::NodeEvent {
+            event: EventData::DeadLetter { sender, id, unverified: true, .. },
+            ..
+        } = record.observation
+        {
+            ensure!(
+                model.may_have_recovered(sender),
+                "message {id} became an unverified dead letter, but {sender} had no cause to recover"
+            );
+        }
+        Ok(())
+    }
+}
+
+impl Simulation {
+    /// Checks the mail between `agents`. It holds once no fault is left, and all their messages are final.
+    pub fn check_held_mail(&mut self, agents: &[Agent]) -> Result<(), String> {
+        let (mut dead_letters, mut key_events) = (Vec::new(), Vec::new());
+        for agent in agents {
+            let query = ListQuery { agent: Some(agent.name.clone()), ..ListQuery::default() };
+            let queues: Page<QueueInfo> =
+                self.call_node(agent.node, InboxCommand::ListQueues(query.clone()));
+            ensure!(
+                queues.items.iter().all(|queue| queue.waiting_count == 0),
+                "mail is counted and never offered: {:?}",
+                queues.items
+            );
+            let page: Page<DeadLetter> =
+                self.call_node(agent.node, InboxCommand::ListDeadLetters(query));
+            dead_letters.extend(page.items);
+            let store = self.take_backup(Host::Node(agent.node)).snapshot.open_store();
+            key_events.extend(zoweave_node::read_log(&store, agent.id, 0, usize::MAX));
+        }
+        let model = self.build_model();
+        let is_checked = |id| agents.iter().any(|agent| agent.id == id);
+        for observation in self.history().observations() {
+            let Observation::MessageFinished { message: index, outcome } = observation else {
+                continue;
+            };
+            let message = model.messages.get_message(*index);
+            let Some(recipient) =
+                message.recipient.filter(|id| is_checked(*id) && is_checked(message.sender.id))
+            else {
+                continue;
+            };
+            let dead_letter = dead_letters.iter().find(|DeadLetter { message: kept, .. }| {
+                (kept.sender, kept.id, &kept.payload)
+                    == (message.sender.id, message.id, message.request.payload())
+            });
+            match outcome.failure.map(|failure| failure.reason) {
+                None => {
+                    ensure!(
+                        dead_letter.is_none_or(|letter| !letter.unverified)
+                            || model.has_diverged_since(recipient, message.creation_index),
+                        "{index:?} was delivered, and is an unverified dead letter"
+                    );
+                }
+                Some(FailureReason::SenderRestored) => {
+                    ensure!(
+                        dead_letter.is_some()
+                            || self.is_accounted_for(&model, *index, recipient, &key_events),
+                        "{index:?} was held by a hub or its recipient, and has neither an outcome nor a dead letter"
+                    );
+                }
+                Some(_) => {}
+            }
+        }
+        self.exemption_counts.extend(model.exemption_counts.take());
+        Ok(())
+    }
+
+    /// Whether a message that its sender has lost needs no dead letter.
+    fn is_accounted_for(
+        &self,
+        model: &Model,
+        index: MessageIndex,
+        recipient: AgentId,
+        key_events: &[KeyEvent],
+    ) -> bool {
+        let message @ &Message { sender, id, creation_index, .. } =
+            model.messages.get_message(index);
+        let (mut node_copy, mut hub_copy, mut taken_copy, mut has_hub_fault) =
+            (None, None, None, false);
+        let node = Host::Node(model.list_nodes(recipient)[0]);
+        let is_copy =
+            |header: &EnvelopeHeader| (header.sender, header.message_id) == (sender.id, id);
+        for (history_index, observation) in self.history().observations().enumerate() {
+            match *observation {
+                Observation::SenderBlocked { sender: blocked, recipient: owner }
+                    if (blocked, owner) == (sender.id, recipient) =>
+                {
+                    return true;
+                }
+                _ if history_index < creation_index => {}
+                Observation::HandlerStarted { message: Some(handled), .. } if handled == index => {
+                    return true;
+                }
+                Observation::CancellationRequested { sender: owner, id: canceled }
+                    if (owner, canceled) == (sender.id, id) =>
+                {
+                    return true;
+                }
+                // Another copy of the sender's node has accepted the key again.
+                Observation::MessageCreated {
+                    message: other,
+                    id: reused,
+                    sender: ref owner,
+                    ..
+                } if other != index && (owner.id, reused) == (sender.id, id) => return true,
+                Observation::CopyAccepted { host: Host::Hub(_), header } if is_copy(&header) => {
+                    hub_copy = Some(header)
+                }
+                // The hub deletes its copy, whichever copy of the recipient's node has taken it.
+                Observation::CopyAccepted { host, header } if is_copy(&header) => {
+                    (node_copy, taken_copy) =
+                        ((host == node).then_some(header).or(node_copy), Some(header))
+                }
+                Observation::Restored { host, .. } if host == node => node_copy = None,
+                Observation::Restored { host: Host::Hub(_), .. }
+                | Observation::FederationPublished { .. } => has_hub_fault = true,
+                Observation::CopyCorrupted { sender: owner, id: corrupted } => {
+                    has_hub_fault |= (owner, corrupted) == (sender.id, id)
+                }
+                _ => {}
+            }
+        }
+        let Some(header) = node_copy.or(hub_copy.filter(|copy| taken_copy != Some(*copy))) else {
+            return true;
+        };
+        let has_emergency = key_events.iter().any(|event| {
+            event.agent() == sender.id
+                && event.sequence_number() > header.sender_tip.sequence_number
+                && event.claims_reason(RotationReason::Emergency)
+        });
+        // The recipient fails the messages of an ended task, and any that has expired.
+        message.task.is_some()
+            || header.expires_at <= self.wall_time() + model.compute_clock_error(message)
+            || model.apply_exemption(
+                Exemption::LostMailUnderStolenKey,
+                has_emergency || model.may_be_forked(sender.id),
+            )
+            || model.apply_exemption(
+                Exemption::LostMailAtFaultyHub,
+                node_copy.is_none() && has_hub_fault,
+            )
+    }
+}

@@ -1,0 +1,307 @@
+//! Mail that a hub or its recipient holds when its sender is restored is delivered, or becomes a dead letter.
+
+use zoweave_client::types::{AgentState, EventData, QueueInfo, RotateRequest};
+use zoweave_protocol::content::MessageBody;
+use zoweave_protocol::mutation::{Rule, assert_rule_is_needed};
+use zoweave_runtime::{Table, TableId};
+use zoweave_sim::{Backup, ConsumerMode, StopKind};
+
+use super::send_identity::restore_node;
+use super::*;
+
+/// Covers the recipient's wait for new copies, and one that follows its attach.
+const REPORT_TIME: Duration = Duration::from_secs(25);
+
+#[derive(Debug, Clone, Copy)]
+enum Holder {
+    Mailbox,
+    Inbox,
+}
+
+const HOLDERS: [Holder; 2] = [Holder::Mailbox, Holder::Inbox];
+
+/// Returns alice and bob, who takes no mail until [`resume_recipient`].
+fn start_holding(holder: Holder) -> (Simulation, Agent, Agent) {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    if let Holder::Mailbox = holder {
+        simulation.stop_host(BOB_NODE, StopKind::Graceful);
+    }
+    (simulation, alice, bob)
+}
+
+/// Bob's consumer stays idle.
+fn resume_recipient(simulation: &mut Simulation) {
+    simulation.start_stopped_hosts();
+    simulation.run_for(REPORT_TIME);
+}
+
+/// Restores alice to before `count` messages, which `holder` has.
+fn lose_messages(holder: Holder, count: usize) -> (Simulation, Agent, Agent) {
+    let (mut simulation, alice, bob) = start_holding(holder);
+    let backup = simulation.take_backup(ALICE_NODE);
+    send_numbered(&mut simulation, &alice, &bob, count);
+    simulation.run_for(4 * SETTLE_TIME);
+    restore_node(&mut simulation, &alice, &backup);
+    (simulation, alice, bob)
+}
+
+fn list_unverified_payloads(simulation: &mut Simulation) -> Vec<String> {
+    let letters = list_dead_letters(simulation, 1).into_iter();
+    let mut payloads = Vec::from_iter(letters.map(|letter| {
+        assert!(letter.unverified && !letter.payload_damaged, "{letter:?}");
+        assert_eq!(letter.reason, FailureReason::SenderRestored);
+        letter.message.payload.as_text().unwrap().to_owned()
+    }));
+    payloads.sort();
+    payloads
+}
+
+fn count_dead_letter_events(simulation: &Simulation) -> usize {
+    let events = simulation.history().list_events(1).into_iter();
+    events.filter(|event| matches!(event, EventData::DeadLetter { unverified: true, .. })).count()
+}
+
+fn list_queues(simulation: &mut Simulation) -> Vec<QueueInfo> {
+    simulation.call_node::<Page<QueueInfo>>(1, InboxCommand::ListQueues(ListQuery::default())).items
+}
+
+fn count_stored_bodies(simulation: &mut Simulation) -> usize {
+    const BODIES: Table<u64, (Vec<u8>, MessageBody)> = Table::new(TableId::new(81, "inbox_bodies"));
+    simulation.run_for(SETTLE_TIME);
+    simulation.disk_mut(BOB_NODE).take_snapshot().open_store().scan(&BODIES, .., usize::MAX).len()
+}
+
+#[test]
+fn lost_messages_become_dead_letters_and_the_others_are_delivered() {
+    for (holder, is_backup_empty) in
+        HOLDERS.into_iter().flat_map(|holder| [(holder, false), (holder, true)])
+    {
+        let (mut simulation, alice, bob) = start_holding(holder);
+        simulation.send_message(&alice, &bob, "saved");
+        simulation.run_for(SETTLE_TIME);
+        let backup =
+            if is_backup_empty { Backup::default() } else { simulation.take_backup(ALICE_NODE) };
+        send_numbered(&mut simulation, &alice, &bob, 3);
+        simulation.run_for(4 * SETTLE_TIME);
+
+        simulation.restore_host(ALICE_NODE, &backup);
+        simulation.run_for(Duration::from_secs(5));
+        simulation.send_message(&alice, &bob, "later");
+        resume_recipient(&mut simulation);
+
+        let (lost, delivered) =
+            ["0", "1", "2", "saved", "later"].split_at(3 + usize::from(is_backup_empty));
+        assert_eq!(list_unverified_payloads(&mut simulation), lost, "{holder:?}");
+        assert_eq!(count_dead_letter_events(&simulation), lost.len());
+        assert_eq!(list_queues(&mut simulation)[0].waiting_count, delivered.len() as u64);
+        assert_eq!(simulation.get_queue_sizes(1).inbox_message_count, delivered.len() as u64);
+        simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+        simulation.run_for(REPORT_TIME);
+        assert_eq!(list_handled_payloads(&simulation, 1), delivered);
+        simulation.check_held_mail(&[alice, bob]).unwrap();
+        simulation.check_promises().unwrap();
+    }
+}
+
+#[test]
+fn checker_finds_a_silent_loss() {
+    for (rule, holder) in [
+        (Rule::SupersededCopyIsKept, Holder::Mailbox),
+        (Rule::StrandedMessageIsReported, Holder::Inbox),
+    ] {
+        assert_rule_is_needed(rule, || {
+            let (mut simulation, alice, bob) = lose_messages(holder, 1);
+            resume_recipient(&mut simulation);
+            simulation.check_held_mail(&[alice, bob]).is_ok()
+        });
+    }
+}
+
+#[test]
+fn unverified_dead_letter_is_never_retried() {
+    for holder in HOLDERS {
+        let (mut simulation, ..) = lose_messages(holder, 1);
+        resume_recipient(&mut simulation);
+        simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+        let keys = vec![list_dead_letters(&mut simulation, 1)[0].message.key()];
+
+        for command in [InboxCommand::RetryDeadLetters, InboxCommand::RetryDeadLettersUnchecked] {
+            let results: BatchResults<zoweave_client::types::DeliveryKey> =
+                simulation.call_node(1, command(keys.clone()));
+            assert_eq!(results[0].as_ref().unwrap_err().code, ErrorCode::InvalidState);
+        }
+
+        simulation.run_for(REPORT_TIME);
+        assert_eq!(list_handled_payloads(&simulation, 1), [""; 0]);
+        assert_eq!(list_unverified_payloads(&mut simulation), ["0"]);
+    }
+}
+
+#[test]
+fn dead_letter_is_reported_once_and_its_body_is_deleted_last() {
+    for holder in HOLDERS {
+        let (mut simulation, ..) = lose_messages(holder, 3);
+        simulation.start_stopped_hosts();
+        simulation.run_for(2 * SETTLE_TIME);
+        simulation.restart_host(BOB_NODE, StopKind::Kill);
+        simulation.run_for(REPORT_TIME);
+        let keys = Vec::from_iter(
+            list_dead_letters(&mut simulation, 1).iter().map(|letter| letter.message.key()),
+        );
+        simulation.submit_command(1, InboxCommand::DeleteDeadLetters(keys[..1].to_vec()));
+        simulation.restart_host(BOB_NODE, StopKind::Graceful);
+        simulation.run_for(REPORT_TIME);
+        assert_eq!(
+            (list_queues(&mut simulation), count_stored_bodies(&mut simulation)),
+            (vec![], 3)
+        );
+
+        simulation.run_for(simulation.settings().message_ttl + Duration::from_mins(1));
+
+        assert_eq!(list_unverified_payloads(&mut simulation).len(), 2);
+        assert_eq!(
+            (count_dead_letter_events(&simulation), count_stored_bodies(&mut simulation)),
+            (3, 2)
+        );
+        simulation.submit_command(1, InboxCommand::DeleteDeadLetters(keys[1..].to_vec()));
+        assert_eq!(count_stored_bodies(&mut simulation), 0);
+    }
+}
+
+#[test]
+fn message_that_expires_before_the_scan_becomes_a_dead_letter() {
+    for holder in HOLDERS {
+        let (mut simulation, alice, bob) = start_holding(holder);
+        let backup = simulation.take_backup(ALICE_NODE);
+        send_with_ttl(&mut simulation, &alice, &bob, Duration::from_secs(9));
+        simulation.run_for(2 * SETTLE_TIME);
+        simulation.restore_host(ALICE_NODE, &backup);
+        simulation.run_for(Duration::from_secs(3));
+        resume_recipient(&mut simulation);
+        assert_eq!(list_unverified_payloads(&mut simulation), ["expiring"], "{holder:?}");
+    }
+}
+
+#[test]
+fn mail_whose_notice_has_expired_becomes_a_dead_letter_at_a_first_contact() {
+    let (mut simulation, ..) = lose_messages(Holder::Mailbox, 2);
+    simulation.run_for(2 * simulation.settings().notice_ttl);
+    resume_recipient(&mut simulation);
+    assert_eq!(list_unverified_payloads(&mut simulation), ["0", "1"]);
+}
+
+#[test]
+fn late_copy_withdraws_its_dead_letter_and_is_delivered() {
+    for holder in HOLDERS {
+        let (mut simulation, alice, bob) = start_holding(holder);
+        let messages = send_numbered(&mut simulation, &alice, &bob, 3);
+        simulation.run_for(4 * SETTLE_TIME);
+        let backup = simulation.take_backup(ALICE_NODE);
+        simulation.send_message(&alice, &bob, "lost");
+        simulation.run_for(4 * SETTLE_TIME);
+        hold_transfers(&mut simulation, Host::Hub(0));
+        simulation.restore_host(ALICE_NODE, &backup);
+        simulation.run_for(Duration::from_secs(3));
+        resume_recipient(&mut simulation);
+        assert_eq!(list_unverified_payloads(&mut simulation), ["0", "1", "2", "lost"]);
+
+        simulation.clear_frame_filter();
+        simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+
+        assert_delivered_in_order(&mut simulation, &messages, Duration::from_mins(1));
+        assert_eq!(list_unverified_payloads(&mut simulation), ["lost"]);
+        assert_eq!(count_stored_bodies(&mut simulation), 1);
+    }
+}
+
+#[test]
+fn rotation_causes_no_dead_letter_however_late_its_copies_are() {
+    for holder in HOLDERS {
+        let (mut simulation, alice, bob) = start_holding(holder);
+        let messages = send_numbered(&mut simulation, &alice, &bob, 3);
+        send_with_ttl(&mut simulation, &alice, &bob, Duration::from_secs(40));
+        simulation.run_for(4 * SETTLE_TIME);
+        hold_transfers(&mut simulation, Host::Hub(0));
+        simulation.submit_rotation(&alice, RotateRequest::default());
+        simulation.run_for(Duration::from_secs(3));
+        resume_recipient(&mut simulation);
+        simulation.run_for(2 * REPORT_TIME);
+        assert_eq!(list_queues(&mut simulation), []);
+
+        simulation.clear_frame_filter();
+        simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+
+        assert_delivered_in_order(&mut simulation, &messages, Duration::from_mins(1));
+        assert_eq!(
+            (count_dead_letter_events(&simulation), count_stored_bodies(&mut simulation)),
+            (0, 0)
+        );
+    }
+}
+
+#[test]
+fn body_that_arrives_after_an_emergency_rotation_is_not_kept() {
+    let (mut simulation, alice, _) = lose_messages(Holder::Mailbox, 1);
+    simulation.rotate_agent(&alice, RotateRequest { emergency: true, ..RotateRequest::default() });
+    resume_recipient(&mut simulation);
+    assert_eq!(
+        (list_dead_letters(&mut simulation, 1), count_stored_bodies(&mut simulation)),
+        (vec![], 0)
+    );
+}
+
+#[test]
+fn body_with_an_invalid_signature_is_not_kept() {
+    let (mut simulation, ..) = lose_messages(Holder::Mailbox, 2);
+    intercept_transfers(&mut simulation, BOB_NODE, EnvelopeKind::Message, |_, transfer| {
+        transfer.envelope.header.expires_at.0 += 1;
+    });
+    resume_recipient(&mut simulation);
+    assert_eq!(count_stored_bodies(&mut simulation), 0);
+}
+
+#[test]
+fn lost_task_request_becomes_a_dead_letter() {
+    for holder in HOLDERS {
+        let (mut simulation, alice, bob) = start_holding(holder);
+        let backup = simulation.take_backup(ALICE_NODE);
+        simulation.open_task(&alice, &bob, "request");
+        simulation.run_for(4 * SETTLE_TIME);
+        restore_node(&mut simulation, &alice, &backup);
+        resume_recipient(&mut simulation);
+        assert_eq!(list_unverified_payloads(&mut simulation), ["request"], "{holder:?}");
+    }
+}
+
+#[test]
+fn message_that_a_reused_key_replaces_in_the_inbox_becomes_a_dead_letter() {
+    let (mut simulation, alice, bob) = start_holding(Holder::Inbox);
+    let backup = simulation.take_backup(ALICE_NODE);
+    let build_request = |payload: &str| SendRequest {
+        idempotency_key: Some("key".into()),
+        ..SendRequest::new(bob.address.clone(), payload)
+    };
+    call_send(&mut simulation, &alice, build_request("first")).unwrap();
+    simulation.run_for(SETTLE_TIME);
+    simulation.restore_host(ALICE_NODE, &backup);
+    simulation.wait_for_state(&alice, AgentState::Attached);
+
+    call_send(&mut simulation, &alice, build_request("second")).unwrap();
+    simulation.run_for(2 * SETTLE_TIME);
+    simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+    simulation.run_for(2 * SETTLE_TIME);
+
+    assert_eq!(list_unverified_payloads(&mut simulation), ["first"]);
+    assert_eq!(list_handled_payloads(&simulation, 1), ["second"]);
+}
+
+#[test]
+fn full_disk_leaves_the_copy_at_the_hub() {
+    let (mut simulation, ..) = lose_messages(Holder::Mailbox, 2);
+    simulation.set_disk_full(BOB_NODE, true);
+    resume_recipient(&mut simulation);
+    simulation.set_disk_full(BOB_NODE, false);
+    simulation.run_for(REPORT_TIME);
+    assert_eq!(list_unverified_payloads(&mut simulation), ["0", "1"]);
+}

@@ -1,0 +1,81 @@
+"""Mail that a hub or its recipient holds does not vanish when its sender is restored."""
+
+import json
+
+import pytest
+
+from harness.checks import wait_until
+
+MESSAGE_COUNT = 300
+
+
+def list_dead_letters(node):
+    output = node.run_command("message", "dead-letters", "export").stdout
+    return [json.loads(line) for line in output.splitlines()]
+
+
+def count_waiting_messages(node):
+    return sum(queue["waiting_count"] for queue in node.call_api("/v1/inbox/queues")["items"])
+
+
+def send_texts(sender, address, texts):
+    """Return once the recipient's hub or node holds the messages."""
+    items = [
+        {"agent": "alice", "request": {"to": address, "payload": {"text": text}}} for text in texts
+    ]
+    sender.call_api("/v1/batch/messages", {"items": items})
+
+    def is_held():
+        messages = sender.call_api("/v1/outbox/messages?limit=1000")["items"]
+        return {message["wait"]["cause"] for message in messages} <= {"queued", "recipient_absent"}
+
+    wait_until(is_held, "no message is in transit")
+
+
+def start_pair(cluster, holder):
+    hubs = cluster.start_hubs(2)
+    sender, recipient = (cluster.start_node(f"node-{index}", hubs[index]) for index in range(2))
+    sender.create_agent("alice")
+    address = recipient.create_agent("bob")["address"]
+    if holder == "mailbox":
+        recipient.stop()
+    return sender, recipient, address
+
+
+@pytest.mark.parametrize("has_backup", [True, False])
+@pytest.mark.parametrize("holder", ["mailbox", "inbox"])
+def test_lost_mail_becomes_unverified_dead_letters(cluster, holder, has_backup):
+    sender, recipient, address = start_pair(cluster, holder)
+    send_texts(sender, address, ["saved"])
+    backup = sender.create_backup() if has_backup else None
+    texts = [f"order {number}" for number in range(MESSAGE_COUNT)]
+    send_texts(sender, address, texts)
+    lost_texts, delivered_texts = (texts, ["saved"]) if has_backup else ([*texts, "saved"], [])
+
+    sender.restore_backup(backup)
+    sender.start()
+    wait_until(lambda: sender.get_agent("alice").get("fence"), "alice has recovered")
+    sender.wait_for_state("alice", "attached")
+    if holder == "mailbox":
+        recipient.start()
+    cursor = recipient.call_api("/v1/events", {})["cursor"]
+    wait_until(lambda: len(list_dead_letters(recipient)) >= len(lost_texts), "dead letters exist")
+
+    letters = list_dead_letters(recipient)
+    assert sorted(item["message"]["payload"]["text"] for item in letters) == sorted(lost_texts)
+    assert {(item["reason"], item["unverified"]) for item in letters} == {("sender_restored", True)}
+    request = {"cursor": cursor, "types": ["dead_letter"]}
+    events = recipient.call_api("/v1/events", request)["events"]
+    assert {event["id"] for event in events} == {item["message"]["id"] for item in letters}
+    assert count_waiting_messages(recipient) == len(delivered_texts)
+    rows = recipient.start_driver("bob").run_command("list_dead_letters")
+    assert sorted(rows) == [[text, "sender_restored", True] for text in sorted(lost_texts)]
+
+    retry = ("message", "dead-letters", "retry", "--skip-sender-check")
+    refusal = recipient.run_command(*retry, letters[0]["message"]["id"], check=False)
+    assert refusal.returncode != 0
+    assert "unverified" in refusal.stderr
+    assert "unverified" in recipient.run_command(*retry, "--all").stderr
+    assert recipient.receive_texts(wait_ms=1000) == delivered_texts
+    recipient.run_command("message", "dead-letters", "delete", "--all")
+    assert list_dead_letters(recipient) == []
