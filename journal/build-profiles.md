@@ -23,3 +23,12 @@ many times. But the demo does so little of it that optimizing saves under a seco
 
 `--release`, `cargo install`, the packages and the image keep all optimizations, so a figure measured with them is the
 product's. They also check integer overflow now: a wrapped counter would be stored, and a restart would not clear it.
+
+## A profile for timing work
+
+A release build took 11 minutes on 32 cores, because its link-time optimization runs on one of them. That is too long between an edit and
+a measurement. The profile `timing` keeps level 3, the overflow checks and `panic = "abort"`. It has 16 code generation units, and
+optimizes across them only within a crate. A clean build of `zoweave` and `zoweave-lab` at 8e19ad32 took 168 s with 8 jobs on a busy machine, and
+1,092 s of CPU.
+
+Compare two commits only in the same profile, and publish the figures of `--release`.

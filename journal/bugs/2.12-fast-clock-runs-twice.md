@@ -27,8 +27,8 @@ whether a fast clock wrote it, or a right one a week later. Only the first may h
 
 In `crates/sim/tests/scripted/messaging/send_identity.rs`:
 `backup_with_an_expiry_that_was_lowered_runs_no_handler_once_hubs_accept_it`.
-`tests/regressions/test_lowered_expiry.py` is skipped, in CI too, unless `PREVIOUS_BINARY` names a build of 0.2.
-CI runs `message_of_format_2_shows_a_clock_that_was_ahead` in `crates/node/src/messaging/outbox/clock_correction.rs`, and the
+`tests/regressions/test_lowered_expiry.py` upgrades a build of 0.2.
+There are also `message_of_format_2_shows_a_clock_that_was_ahead` in `crates/node/src/messaging/outbox/clock_correction.rs`, and the
 expected failure `message_of_format_1_shows_a_clock_that_was_ahead`.
 
 ## Cost

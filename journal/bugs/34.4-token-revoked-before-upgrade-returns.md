@@ -35,4 +35,3 @@ No fix of the first case was attempted: `api.token` has no field that would tell
 created. In the second, 0.1 recorded the revocation nowhere but in the lost directory.
 
 `test_token_that_0_1_revoked_stays_revoked_without_an_inventory` in the same file shows both cases, and is expected to fail.
-It is skipped unless `RELEASE_0_1_BINARY` names a build of 0.1.

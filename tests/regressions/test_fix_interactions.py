@@ -15,7 +15,7 @@ from test_restored_nodes import move_agents, restore_directory, snapshot_directo
 from test_reused_task_keys import advance_clocks, receive_request
 from test_revoked_access import start_pair
 from test_secret_files import remove_secret
-from test_upgraded_secrets import select_release, upgrade_processes
+from test_upgraded_secrets import upgrade_processes
 
 
 def set_sender_access(node, sender, access):
@@ -65,7 +65,7 @@ def test_restored_node_applies_its_rules_while_it_awaits_a_former_cosigner(
 def test_upgraded_node_without_its_secret_regains_its_rules(
     cluster, has_rotated, is_in_place, access
 ):
-    select_release(cluster, "0.2")
+    cluster.select_release("0.2")
     node, peer, alice, bob = start_pair(cluster)
     if has_rotated:
         node.run_command("agent", "rotate", "alice", "--emergency", "--keep-secret")

@@ -1,9 +1,6 @@
 """A restored message whose expiry a lost state had lowered is not processed again."""
 
-import os
 import time
-
-import pytest
 
 from harness.checks import assert_promise
 from harness.process import start_processes
@@ -14,9 +11,9 @@ MAX_TTL_MS = 7 * 86_400_000
 REFUSAL_SECONDS = 60
 
 
-@pytest.mark.skipif("PREVIOUS_BINARY" not in os.environ, reason="PREVIOUS_BINARY must name 0.2")
-def test_message_that_the_previous_release_accepted_runs_once(cluster):
-    current_binary, cluster.binary = cluster.binary, os.environ["PREVIOUS_BINARY"]
+def test_message_that_release_0_2_accepted_runs_once(cluster):
+    current_binary = cluster.binary
+    cluster.select_release("0.2")
     hub = cluster.start_hubs(2, has_proxies=True, max_clock_skew="5s")[0]
     sender = cluster.start_node("sender", hub, clock_offset_file="clock-offset")
     recipient = cluster.start_node("recipient", hub)

@@ -1,7 +1,4 @@
-"""An upgrade or a replacement of the secret, crossed with a restore or an absent process.
-
-RELEASE_0_1_BINARY and RELEASE_0_2_BINARY name builds of those releases.
-"""
+"""An upgrade or a replacement of the secret, crossed with a restore or an absent process."""
 
 import shutil
 import time
@@ -21,7 +18,7 @@ from test_access_key_changes import (
 from test_restored_nodes import restore_directory, snapshot_directory
 from test_revoked_access import run_token_command, start_pair
 from test_secret_files import REPLACE_SECRET, remove_secret
-from test_upgraded_secrets import select_release, upgrade_processes
+from test_upgraded_secrets import upgrade_processes
 
 
 @pytest.mark.parametrize("is_emptied", [True, False])
@@ -48,9 +45,9 @@ def test_block_survives_a_replacement_that_reached_no_node(cluster, has_failed_c
     assert_sender_is_blocked(node, peer, alice)
 
 
-@pytest.mark.parametrize("release", [None, "0.1"])
+@pytest.mark.parametrize("release", [None, "0.1", "0.3"])
 def test_token_that_was_revoked_before_the_upgrade_stays_revoked(cluster, release):
-    select_release(cluster, release)
+    cluster.select_release(release)
     node, peer, *_ = start_pair(cluster)
     token = run_token_command(node, "--create", "leaked")
     snapshot = snapshot_directory(node)
@@ -70,7 +67,7 @@ def test_token_that_was_revoked_before_the_upgrade_stays_revoked(cluster, releas
 @pytest.mark.known_bug("34.4")
 @pytest.mark.parametrize("is_named", [False, True])
 def test_token_that_0_1_revoked_stays_revoked_without_an_inventory(cluster, is_named):
-    select_release(cluster, "0.1")
+    cluster.select_release("0.1")
     node, peer, *_ = start_pair(cluster)
     token = run_token_command(node, *(["--create", "leaked"] if is_named else []))
     snapshot = snapshot_directory(node)
@@ -90,9 +87,9 @@ def test_token_that_0_1_revoked_stays_revoked_without_an_inventory(cluster, is_n
     assert_promise(get_status() == 401, f"the revoked token gets status={get_status()}")
 
 
-@pytest.mark.parametrize("release", [None, mark_known_bug("34.7", "0.1")])
+@pytest.mark.parametrize("release", [None, mark_known_bug("34.7", "0.1"), "0.3"])
 def test_restore_during_the_upgrade_fails_no_waiting_mail(cluster, release):
-    select_release(cluster, release)
+    cluster.select_release(release)
     node, peer, alice, _ = start_pair(cluster)
     backup = node.create_backup()
     peer.send_message("bob", alice, "first")
@@ -110,7 +107,7 @@ def test_restore_during_the_upgrade_fails_no_waiting_mail(cluster, release):
 
 @pytest.mark.parametrize("is_hub_down", [False, mark_known_bug("34.9", True)])
 def test_upgrade_from_0_2_completes_while_one_of_six_hubs_is_down(cluster, is_hub_down):
-    select_release(cluster, "0.2")
+    cluster.select_release("0.2")
     hubs = cluster.start_hubs(6)
     node = cluster.start_node("node", hubs[0])
     node.create_agent("alice")

@@ -1,9 +1,5 @@
-"""What an earlier release did with a node's secrets still holds after the upgrade.
+"""What an earlier release did with a node's secrets still holds after the upgrade."""
 
-RELEASE_0_1_BINARY and RELEASE_0_2_BINARY name builds of those releases.
-"""
-
-import os
 import shutil
 import time
 
@@ -25,13 +21,6 @@ from test_revoked_access import run_token_command, start_pair
 from test_secret_files import REPLACE_SECRET, remove_secret
 
 
-def select_release(cluster, release):
-    """release=None selects the tested binary."""
-    if release:
-        variable = f"RELEASE_{release.replace('.', '_')}_BINARY"
-        cluster.binary = os.environ.get(variable) or pytest.skip(f"{variable} is not set")
-
-
 def upgrade_processes(cluster, nodes):
     processes = [*nodes, *cluster.hubs]
     for process in processes:
@@ -42,9 +31,9 @@ def upgrade_processes(cluster, nodes):
         process.wait_until_ready()
 
 
-@pytest.mark.parametrize("release", [None, "0.2"])
+@pytest.mark.parametrize("release", [None, "0.2", "0.3"])
 def test_copy_that_was_revoked_before_the_upgrade_lifts_no_block(cluster, release):
-    select_release(cluster, release)
+    cluster.select_release(release)
     node, peer, alice, bob = start_pair(cluster)
     set_rule(node, "block", bob)
     copy = copy_node(node, node.create_backup(), has_secret=False)
@@ -58,9 +47,9 @@ def test_copy_that_was_revoked_before_the_upgrade_lifts_no_block(cluster, releas
     assert_sender_is_blocked(node, peer, alice)
 
 
-@pytest.mark.parametrize("release", [None, "0.2"])
+@pytest.mark.parametrize("release", [None, "0.2", "0.3"])
 def test_upgraded_node_writes_the_list_of_a_replaced_secret(cluster, release):
-    select_release(cluster, release)
+    cluster.select_release(release)
     node, peer, *_ = start_pair(cluster)
     token = run_token_command(node, "--create", "leaked")
     snapshot = snapshot_directory(node)
@@ -79,9 +68,9 @@ def test_upgraded_node_writes_the_list_of_a_replaced_secret(cluster, release):
     assert_promise(get_status() == 401, f"status={get_status()}")
 
 
-@pytest.mark.parametrize("release", [None, "0.2"])
+@pytest.mark.parametrize("release", [None, "0.2", "0.3"])
 def test_upgraded_and_emptied_node_accepts_only_its_own_secret(cluster, release):
-    select_release(cluster, release)
+    cluster.select_release(release)
     hubs = cluster.start_hubs(2)
     node, peer = cluster.start_node("node", hubs[0]), cluster.start_node("peer", hubs[0])
     node.create_agent("alice")
@@ -98,9 +87,9 @@ def test_upgraded_and_emptied_node_accepts_only_its_own_secret(cluster, release)
     assert_promise(names == ["alice"], f"names={names}")
 
 
-@pytest.mark.parametrize("release", [None, "0.1"])
+@pytest.mark.parametrize("release", [None, "0.1", "0.3"])
 def test_rebuilt_node_regains_the_blocks_from_after_the_upgrade(cluster, release):
-    select_release(cluster, release)
+    cluster.select_release(release)
     node, peer, alice, bob = start_pair(cluster)
     remove_secret(cluster, node)
     upgrade_processes(cluster, [node, peer])
@@ -119,9 +108,9 @@ def test_rebuilt_node_regains_the_blocks_from_after_the_upgrade(cluster, release
     assert_sender_is_blocked(rebuilt_node.start(), peer, alice)
 
 
-@pytest.mark.parametrize("release", [None, "0.2"])
+@pytest.mark.parametrize("release", [None, "0.2", "0.3"])
 def test_holder_of_a_secret_that_was_replaced_before_the_upgrade_lifts_no_block(cluster, release):
-    select_release(cluster, release)
+    cluster.select_release(release)
     node, peer, alice, bob = start_pair(cluster, has_proxies=True)
     set_rule(node, "block", bob)
     snapshot = snapshot_directory(node)

@@ -8,7 +8,9 @@ import subprocess
 from contextlib import ExitStack
 from pathlib import Path
 
-from federation import EXECUTABLE, reserve_port
+import pytest
+
+from federation import EXECUTABLE, TARGET_DIRECTORY, reserve_port
 
 from .checks import HarnessError, wait_until
 from .network import Network
@@ -28,6 +30,14 @@ class Cluster:
             if not key.startswith("ZOWEAVE_") and "proxy" not in key.lower()
         }
         self.processes, self.hubs, self.settings, self.network = [], [], {}, None
+
+    def select_release(self, release):
+        """Run further processes with an earlier release. release=None changes nothing."""
+        if release:
+            path = TARGET_DIRECTORY / "releases" / release / "zoweave"
+            if not path.exists():
+                pytest.skip(f"release {release} is missing; scripts/build-releases builds it")
+            self.binary = str(path)
 
     def allocate_port(self):
         return self.resources.enter_context(reserve_port())

@@ -1,0 +1,84 @@
+"""The stages of the test run, and what each needs. journal/concurrent-ci.md has their costs."""
+
+import json
+import subprocess
+from dataclasses import dataclass
+
+# The faults that the audit's default run leaves out.
+EXTRA_AUDIT_FAULTS = (
+    "restore_node_without_secret move_from_dead_hub flip_store_bit suspend_process"
+    " expire_notices skew_clocks restore_node_alone kill_home_hub"
+)
+# Every command selects the whole workspace, since another selection has other features and is
+# compiled again. With CARGO in its environment, the lab would build `zoweave` in that way.
+CARGO_TEST = (
+    "cargo test --workspace --locked --no-fail-fast"
+    """ --config 'target."cfg(unix)".runner = "env --unset=CARGO"'"""
+)
+# These integration tests run on virtual time or without I/O, so a delay cannot fail them.
+CPU_BOUND_TEST_TARGETS = {"conformance", "random", "scripted", "wire_format"}
+
+
+@dataclass(frozen=True)
+class Stage:
+    name: str
+    command: str
+    dependencies: tuple[str, ...] = ("setup", "build")
+    # The stage starts once this many cores are unreserved, or no other stage runs.
+    reserved_core_count: int = 1
+    # Such a stage has the lowest priority, so that it uses only the cores that others leave idle.
+    is_cpu_bound: bool = False
+
+
+def list_tested_targets(kind: str) -> list[str]:
+    """Returns the names of the targets of `kind` that `cargo test --workspace` runs."""
+    command = ["cargo", "metadata", "--no-deps", "--format-version=1"]
+    packages = json.loads(subprocess.check_output(command))["packages"]
+    targets = (target for package in packages for target in package["targets"])
+    return sorted({item["name"] for item in targets if item["test"] and kind in item["kind"]})
+
+
+def list_rust_stages(thread_count: int) -> list[Stage]:
+    """Together they run the same tests as `cargo test --workspace`."""
+    stages = []
+    for name in list_tested_targets("test"):
+        command = f"{CARGO_TEST} --test {name}"
+        if name in CPU_BOUND_TEST_TARGETS:
+            stages.append(Stage(f"rust-{name}", command, is_cpu_bound=True))
+        else:
+            command += f" -- --test-threads {thread_count}"
+            stages.append(Stage(f"rust-{name}", command, reserved_core_count=4))
+    unit_targets = ["--lib"]
+    for kind in ("bin", "example", "bench"):
+        unit_targets += [f"--{kind} {name}" for name in list_tested_targets(kind)]
+    unit_command = f"{CARGO_TEST} {' '.join(unit_targets)} -- --test-threads {thread_count}"
+    return [
+        *stages,
+        Stage("rust-unit", unit_command, reserved_core_count=2),
+        Stage("rust-doc", f"{CARGO_TEST} --doc", is_cpu_bound=True),
+    ]
+
+
+def list_stages(core_count: int) -> list[Stage]:
+    """Returns the stages in the order of their start, which puts the longest first."""
+    return [
+        Stage("build", "cargo build --workspace --bins --examples --tests --locked", ()),
+        Stage("setup", "scripts/setup", ()),
+        Stage("releases", "scripts/build-releases", ()),
+        Stage("audit", "scripts/test-audit", reserved_core_count=3),
+        Stage(
+            "regressions",
+            f"scripts/test-regressions --numprocesses={max(8, core_count)} --durations=10",
+            dependencies=("setup", "build", "releases"),
+            reserved_core_count=max(2, core_count // 4),
+        ),
+        Stage("clients", "scripts/test-clients", reserved_core_count=4),
+        Stage(
+            "audit-extra",
+            f"scripts/test-audit --long-faults --faults {EXTRA_AUDIT_FAULTS}",
+            reserved_core_count=2,
+        ),
+        *list_rust_stages(thread_count=max(min(core_count, 2), core_count // 4)),
+        Stage("monitoring", "scripts/test-monitoring", reserved_core_count=2),
+        Stage("docker-context", ".venv/bin/python scripts/test_docker_context.py"),
+    ]
