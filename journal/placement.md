@@ -19,6 +19,7 @@ at a load average of 80 on 32 cores, which inflates the small figures. All six r
 ## What it costs
 
 `crates/sim/tests/scripted/placement.rs` runs both placements under both faults. "Its agent" has its hub in the affected area and its node elsewhere.
+The row on resolving, and the exact counts of cosigners, are from an exploratory run of the same script.
 
 | | Cut off, spread | Cut off, local | Down, spread | Down, local |
 |---|---|---|---|---|
