@@ -101,6 +101,15 @@ async def test_call_beyond_the_rate_limit_is_refused(alice_node: Node) -> None:
     assert result.structured_content["may_have_been_applied"] is False
 
 
+async def test_largest_payload_is_sent_and_a_larger_one_is_refused(model: Model) -> None:
+    # JSON escapes each quotation mark, so the request has twice the payload's size.
+    text = '"' * (16 << 20)
+    assert (await model.call_tool("send_message", to="alice", text=text))["state"] == "pending"
+    arguments = {"to": "alice", "text": text + "x"}
+    result = await model.client.call_tool("send_message", arguments, TIMEOUT)
+    assert result.is_error and "too_large" in str(result.content)
+
+
 async def test_model_finds_verifies_and_calls_a_peer(
     model: Model, bob: Driver, alice_node: Node, bob_node: Node
 ) -> None:

@@ -1,4 +1,4 @@
-# 4.13 A memory snapshot that resumes within 30 s is not detected
+# 4.13 A memory snapshot is not detected unless its clocks show the gap
 
 State: partly fixed
 
@@ -31,7 +31,11 @@ About two bytes in each encoded version.
 
 ## Remaining
 
-A message whose claim was already confirmed at the snapshot is offered again if the snapshot resumes within 30 s.
+A message whose claim was already confirmed at the snapshot is offered again, unless a clock has advanced by over 30 s at the first step after the resumption.
+We had assumed that any older snapshot is detected. But Firecracker's guest clocks continue from the snapshot, so there this applies at any age.
+
+A snapshot that resumes after the original has continued, or twice, also encrypts other data under the same keys and nonces on its open TLS links, until the peer resets them.
+Someone who records both can learn the XOR of those frames. Payloads stay secret, since they are sealed under nonces that follow from the plaintext.
 
 No fix exists. In history A, the process is paused just before the instruction that offers the message, and resumes. In B, it is snapshotted there, offers the message, and resumes from the snapshot at the same time.
 Its memory, clocks and inputs are equal. In A it must offer the message, and in B it must not. Asking the hub again before the offer would only move that point.

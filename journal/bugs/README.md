@@ -38,7 +38,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [4.8](4.8-shown-rotation-lost.md) A partitioned hub confirms a rotation and loses it
 - [4.9](4.9-key-logs-after-rollback-in-place.md) A rollback in place of all signers revives a revoked key
 - [4.9](4.9-session-log-of-a-rolled-back-majority.md) A node and a majority of its group are rolled back in place (session log)
-- [4.13](4.13-memory-snapshot.md) A memory snapshot that resumes within 30 s is not detected
+- [4.13](4.13-memory-snapshot.md) A memory snapshot is not detected unless its clocks show the gap
 - [5.2](5.2-canceled-task-starts.md) A task that was canceled while its worker was down starts
 - [5.7](5.7-task-updates-lost.md) A task's updates are lost or reordered
 - [5.10](5.10-silent-connection-loses-lease.md) A silently dropped connection loses a live worker's lease
@@ -346,3 +346,4 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [54.4](54.4-creation-returns-retired-agent.md) Creating an agent under a retired name succeeds
 - [54.5](54.5-lost-receipt-delays-outcome.md) A lost receipt delays an outcome for minutes
 - [54.6](54.6-false-reports-after-failover.md) A failover causes false reports in the console
+- [54.7](54.7-wrong-assumptions.md) Four assumptions differ from their sources

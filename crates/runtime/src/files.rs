@@ -72,11 +72,15 @@ pub fn read_seed_file(path: &Path) -> io::Result<[u8; 32]> {
         .map_err(add_context("read", path))
 }
 
-/// Creates a directory and its missing parents with mode 0700, unless it exists.
+/// Durably creates a directory and its missing parents with mode 0700, unless it exists.
 pub fn create_private_directory(path: &Path) -> io::Result<()> {
     if path.is_dir() {
         return Ok(());
     }
+    if let Some(parent) = path.parent().filter(|parent| *parent != "") {
+        create_private_directory(parent)?;
+    }
+    // The recursive mode accepts a directory that another process has just created.
     DirBuilder::new()
         .recursive(true)
         .mode(0o700)

@@ -284,3 +284,22 @@ async fn killed_hub_rewrites_and_syncs_its_last_record_before_it_opens_a_link() 
         .collect();
     assert!(log_calls.starts_with(&["pwrite64", "fdatasync"]), "{log_calls:?}");
 }
+
+#[test]
+fn each_created_directory_is_synced_into_its_parent() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path().canonicalize().unwrap();
+    let init = build_command(
+        &root,
+        "hub init a/b/hub --name hub --operator test --listen 127.0.0.1:28000",
+    );
+    let mut strace = std::process::Command::new("strace");
+    strace.args(["--follow-forks", "--decode-fds=path", "--trace=fsync"]).current_dir(&root);
+    let output = strace.arg(init.get_program()).args(init.get_args()).output().unwrap();
+
+    assert!(output.status.success(), "{output:?}");
+    let trace = String::from_utf8_lossy(&output.stderr);
+    for parent in [root.clone(), root.join("a"), root.join("a/b"), root.join("a/b/hub")] {
+        assert!(trace.contains(&format!("<{}>", parent.display())), "{parent:?} in {trace}");
+    }
+}

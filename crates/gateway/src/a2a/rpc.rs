@@ -76,12 +76,16 @@ impl<'a> RawObject<'a> {
         Self(serde_json::from_str(json).unwrap_or_default())
     }
 
+    fn get_json(&self, name: &str) -> Option<&'a str> {
+        Some(self.0.get(name).or_else(|| self.0.get(&convert_to_proto_name(name)))?.get())
+    }
+
     fn get_object(&self, name: &str) -> Option<Self> {
-        Some(Self::parse(self.0.get(name)?.get()))
+        Some(Self::parse(self.get_json(name)?))
     }
 
     fn get_string(&self, name: &str) -> Option<String> {
-        serde_json::from_str(self.0.get(name)?.get()).ok()
+        serde_json::from_str(self.get_json(name)?).ok()
     }
 
     fn get_id(&self, name: &str) -> Option<String> {
@@ -129,16 +133,21 @@ impl Call {
             Operation::from_method(method)
         };
         let message = &params["message"];
-        // ProtoJSON accepts a field's original name too.
-        let message_task_id = message.get("taskId").unwrap_or(&message["task_id"]);
-        let task_id = if operation.sends_message() { message_task_id } else { &params["id"] };
+        let read_message_field = |name| {
+            read_id(&message[name]).or_else(|| read_id(&message[convert_to_proto_name(name)]))
+        };
+        let task_id = if operation.sends_message() {
+            read_message_field("taskId")
+        } else {
+            read_id(&params["id"])
+        };
         Ok(Self {
             id: request["id"].clone(),
             operation,
             version: if method.contains('/') { Version::V0_3 } else { Version::V1_0 },
-            task_id: read_id(task_id),
-            context_id: read_id(&message["contextId"]),
-            message_id: read_id(message.get("messageId").unwrap_or(&message["message_id"])),
+            task_id,
+            context_id: read_message_field("contextId"),
+            message_id: read_message_field("messageId"),
             tenant: read_id(&params["tenant"]),
         })
     }
@@ -216,6 +225,16 @@ impl TaskSnapshot {
     }
 }
 
+/// Returns the snake case of `json_name`. A ProtoJSON parser must accept a field under both names.
+fn convert_to_proto_name(json_name: &str) -> String {
+    let mut name = String::new();
+    for character in json_name.chars() {
+        name.extend(character.is_ascii_uppercase().then_some('_'));
+        name.push(character.to_ascii_lowercase());
+    }
+    name
+}
+
 fn read_id(value: &Value) -> Option<String> {
     value.as_str().filter(|id| (1..=MAX_ID_BYTES).contains(&id.len())).map(str::to_owned)
 }
@@ -231,6 +250,25 @@ mod tests {
                 format!(r#"{{"id":"t","status":{{"state":"working"}},"metadata":{metadata}}}"#);
             let snapshot = TaskSnapshot::from_response(&format!(r#"{{"result":{task}}}"#));
             assert_eq!(snapshot.map(|task| task.phase), Some(Phase::Running), "{metadata}");
+        }
+    }
+
+    #[test]
+    fn fields_are_read_under_both_protojson_names() {
+        for [task, context, message, update] in [
+            ["taskId", "contextId", "messageId", "statusUpdate"],
+            ["task_id", "context_id", "message_id", "status_update"],
+        ] {
+            let object =
+                json!({ task: "t", context: "c", message: "m", "status": { "state": "working" } });
+            let request = json!({ "method": "SendMessage", "params": { "message": object } });
+            let call = Call::parse(&request.to_string()).unwrap();
+            let snapshot =
+                TaskSnapshot::from_response(&call.format_result(json!({ update: object })));
+            let ids = [call.task_id, call.context_id, call.message_id];
+            assert_eq!(ids, ["t", "c", "m"].map(|id| Some(id.to_owned())));
+            let ids = snapshot.map(|snapshot| (snapshot.id, snapshot.context_id));
+            assert_eq!(ids, Some(("t".to_owned(), Some("c".to_owned()))));
         }
     }
 

@@ -27,11 +27,13 @@ use rmcp::model::{
     ServerCapabilities, ServerConfig,
 };
 use rmcp::service::{NotificationContext, RequestContext, ServerInitializeError};
+use rmcp::transport::async_rw::AsyncRwTransport;
 use rmcp::{ErrorData, RoleServer, ServerHandler, ServiceExt, tool_handler};
 use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
 use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
 use zoweave_client::Agent;
+use zoweave_client::types::limits::MAX_BODY_BYTES;
 
 use self::inbox::Inbox;
 use self::rate_limit::CallLimiter;
@@ -97,7 +99,10 @@ pub async fn serve_stdio(
             + McpServer::list_task_tools(),
     };
     let serve = async {
-        let stdio = (tokio::io::stdin().chain(EndOfInput(stop)), tokio::io::stdout());
+        let input = tokio::io::stdin().chain(EndOfInput(stop));
+        // The default limit of a line is below the largest payload with its JSON.
+        let stdio = AsyncRwTransport::new_server(input, tokio::io::stdout())
+            .with_max_line_length(MAX_BODY_BYTES);
         let reason = server.serve(stdio).await.map_err(Box::new)?.waiting().await;
         tracing::debug!(?reason, "the MCP connection has ended");
         Ok::<_, McpError>(())

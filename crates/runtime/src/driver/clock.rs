@@ -31,7 +31,8 @@ impl Clock {
     }
 
     /// Returns the time since the previous call. It takes the larger advance of the two clocks,
-    /// because the monotonic clock stands still while a machine sleeps or is a snapshot.
+    /// because the monotonic clock stands still while a machine sleeps. A hypervisor that continues both
+    /// clocks from a memory snapshot, as Firecracker does, leaves no gap.
     pub fn measure_gap(&mut self) -> Duration {
         let now = self.read_time();
         let previous = std::mem::replace(&mut self.last_reading, now);

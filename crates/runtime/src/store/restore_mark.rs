@@ -4,6 +4,7 @@
 //! directory. A volume that is rolled back in place has none, so a missing mark proves nothing.
 
 use std::collections::BTreeSet;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -14,6 +15,7 @@ const CLEARED_MARKS: Table<(), BTreeSet<String>> = Table::new(table_ids::CLEARED
 /// The data directory's creation time since the Unix epoch, if its file system records one.
 const DIRECTORY_CREATED_AT: Table<(), Option<Duration>> =
     Table::new(table_ids::DIRECTORY_CREATED_AT);
+const DIRECTORY_INODE: Table<(), u64> = Table::new(table_ids::DIRECTORY_INODE);
 
 /// One component's restore mark. A restore sets every component's, and each stays set across
 /// restarts until that component clears it.
@@ -46,9 +48,11 @@ impl RestoreMark {
     }
 }
 
-/// Sets every mark if `store` was last opened in a directory with another creation time.
+/// Sets every mark if `store` was last opened in another directory.
 pub(crate) fn mark_copied_store(store: &mut Store, directory: &Path) {
-    let created_at = directory.metadata().and_then(|metadata| metadata.created()).ok();
+    let metadata = directory.metadata().ok();
+    let inode = metadata.as_ref().map_or(0, MetadataExt::ino);
+    let created_at = metadata.and_then(|metadata| metadata.created().ok());
     let created_at = created_at.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
     if created_at.is_none() {
         tracing::warn!(
@@ -57,12 +61,21 @@ pub(crate) fn mark_copied_store(store: &mut Store, directory: &Path) {
              recognized; restore it only with the `restore` command"
         );
     }
-    let stored = store.get(&DIRECTORY_CREATED_AT, &());
-    if stored != Some(created_at) {
+    let (stored_time, stored_inode) =
+        (store.get(&DIRECTORY_CREATED_AT, &()), store.get(&DIRECTORY_INODE, &()));
+    let is_copy = match (stored_time, created_at) {
+        (None, _) | (Some(None), None) => false,
+        (Some(Some(stored_time)), Some(time)) => stored_time != time,
+        // Another kernel or seccomp profile can change whether `statx` reports the time. An inode
+        // is only the second choice, since a copy can reuse it and some file systems renumber it.
+        _ => stored_inode != Some(inode),
+    };
+    if is_copy {
+        RestoreMark::set_all(store);
+    }
+    if (stored_time, stored_inode) != (Some(created_at), Some(inode)) {
         store.put(&DIRECTORY_CREATED_AT, &(), &created_at);
-        if stored.is_some() {
-            RestoreMark::set_all(store);
-        }
+        store.put(&DIRECTORY_INODE, &(), &inode);
     }
 }
 
@@ -80,6 +93,17 @@ mod tests {
         store.put(&DIRECTORY_CREATED_AT, &(), &Some(Duration::from_secs(1)));
         mark_copied_store(&mut store, Path::new("."));
         assert!(mark.is_set(&store));
+    }
+
+    #[test]
+    fn inode_decides_if_only_one_start_has_a_creation_time() {
+        for (directory, expected) in [(".", false), ("src", true)] {
+            let (mut store, mark) = (Store::in_memory(), RestoreMark::new("test"));
+            mark_copied_store(&mut store, Path::new("."));
+            store.put(&DIRECTORY_CREATED_AT, &(), &None);
+            mark_copied_store(&mut store, Path::new(directory));
+            assert_eq!(mark.is_set(&store), expected, "{directory}");
+        }
     }
 
     #[test]
