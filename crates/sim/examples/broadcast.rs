@@ -84,6 +84,8 @@ impl Experiment {
     fn new(hub_count: usize, origins: &[usize]) -> Self {
         let options = Options { hub_count, node_hubs: origins.to_vec(), ..Options::default() };
         let mut simulation = Simulation::new(options);
+        // The tree matters where few links are open.
+        (0..hub_count).for_each(|hub| simulation.hub_config_mut(hub).warm_link_count = 0);
         let traffic = Rc::new(RefCell::new(Traffic::default()));
         let shared_traffic = traffic.clone();
         simulation.set_frame_filter(move |sender, receiver, frame| {
