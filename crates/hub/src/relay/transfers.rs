@@ -5,7 +5,7 @@ use std::time::Duration;
 use zoweave_protocol::settings::MAX_MESSAGE_TTL;
 use zoweave_protocol::wire::Lane;
 use zoweave_protocol::wire::relay::{
-    Credit, MIN_PROBE_TIMEOUT, Refusal, Transfer, TransferAck, TransferAnswer,
+    Credit, MIN_PROBE_TIMEOUT, Refusal, StreamId, Transfer, TransferAck, TransferAnswer,
 };
 use zoweave_protocol::{Envelope, EnvelopeKey, EnvelopeKind, HubId};
 use zoweave_runtime::{LinkId, Store};
@@ -83,7 +83,16 @@ impl Relay {
             Some(link) if self.can_cut_through(context, link, queue, header.key(), size_bytes) => {
                 self.prepare_delivery(context, routes, link, &header);
                 let ack_delay_ms = self.replies.choose_ack_delay(&arrival, queue.destination);
-                self.transmitter.forward_arrival(link, queue, arrival, ack_delay_ms);
+                let sender_queues = QueueId::build_sender_range(StreamId::new(&header, 0));
+                let is_mailbox_empty = matches!(queue.destination, Destination::Mailbox(_))
+                    && self.scheduler.list_queues(sender_queues).next().is_none();
+                self.transmitter.forward_arrival(
+                    link,
+                    queue,
+                    arrival,
+                    ack_delay_ms,
+                    is_mailbox_empty,
+                );
             }
             Some(_) => {
                 self.store_arrival(context, queue, &arrival, Progress::Received(Credit::Scarce))

@@ -148,10 +148,11 @@ impl Transmitter {
         queue: QueueId,
         arrival: Arrival,
         ack_delay_ms: u16,
+        is_mailbox_empty: bool,
     ) {
         let (now, size_bytes) = (arrival.received_at, arrival.envelope().size_bytes());
         let is_receipt = arrival.is_receipt();
-        let transfer = Transfer { ack_delay_ms, ..arrival.transfer.clone() };
+        let transfer = Transfer { ack_delay_ms, is_mailbox_empty, ..arrival.transfer.clone() };
         let in_flight = InFlight { queue, origin: Origin::CutThrough(Box::new(arrival)) };
         let (tag, lane) = self.send_transfer(now, link, transfer, in_flight);
         self.links[&link].cut_through_bytes[lane] += size_bytes;

@@ -108,6 +108,9 @@ pub struct Transfer {
     pub redirect: Option<Redirect>,
     /// Present if a hub forwards a stored envelope to another hub.
     pub age: Option<EnvelopeAge>,
+    /// Hub to node: the recipient's mailbox holds no message from this sender, so the transfer also
+    /// answers a [`RelayFrame::MailboxBarrier`].
+    pub is_mailbox_empty: bool,
     pub envelope: Envelope,
 }
 
@@ -131,7 +134,15 @@ pub struct Redirect {
 impl Transfer {
     /// Returns a transfer for the unnamed queue that asks for a prompt answer.
     pub fn new(tag: u64, envelope: Envelope) -> Self {
-        Self { tag, queue_tag: 0, ack_delay_ms: 0, redirect: None, age: None, envelope }
+        Self {
+            tag,
+            queue_tag: 0,
+            ack_delay_ms: 0,
+            redirect: None,
+            age: None,
+            is_mailbox_empty: false,
+            envelope,
+        }
     }
 
     /// Returns the envelope's header, with the hubs of `redirect` if that is present.

@@ -1,9 +1,12 @@
 //! How often a message waits for the path between two areas. Each group's majority is in one area.
 
+use std::sync::mpsc;
 use std::time::Duration;
 
 use zoweave_client::types::{EventData, RotateRequest};
-use zoweave_sim::{Agent, Host, Options, PathFault, Simulation, StopKind};
+use zoweave_protocol::Frame;
+use zoweave_protocol::wire::RelayFrame;
+use zoweave_sim::{Agent, FrameAction, Host, Options, PathFault, Simulation, StopKind};
 
 const SECOND: Duration = Duration::from_secs(1);
 const ROUND_TRIP: Duration = Duration::from_millis(300);
@@ -151,6 +154,33 @@ fn link_is_warm_again_after_a_reset_a_restart_or_a_long_partition() {
         inject_fault(&mut simulation, Host::Hub(NODE_HUBS[0]), Host::Hub(NODE_HUBS[1]));
         simulation.run_for(10 * SECOND);
         assert_eq!(count_crossings(&mut simulation, &alice, &bob), [3, 4], "fault {index}");
+    }
+}
+
+#[test]
+fn new_task_needs_no_mailbox_barrier_unless_its_sender_has_stored_mail() {
+    for (has_stored_mail, expected_count) in [(false, 0), (true, 1)] {
+        let Areas { mut simulation, alice, bob, .. } = start_areas();
+        count_crossings(&mut simulation, &alice, &bob);
+        let (recorder, barriers) = mpsc::channel();
+        // The hub stores a message whose answer is late.
+        simulation.set_frame_filter(move |sender, _, frame| match frame {
+            Frame::Relay(RelayFrame::Acknowledge(_))
+                if has_stored_mail && sender == Host::Node(1) =>
+            {
+                FrameAction::Drop
+            }
+            Frame::Relay(RelayFrame::MailboxBarrier(_)) => {
+                recorder.send(()).unwrap();
+                FrameAction::Deliver
+            }
+            _ => FrameAction::Deliver,
+        });
+        count_crossings(&mut simulation, &alice, &bob);
+        simulation.run_for(2 * SECOND);
+        let (_, request) = simulation.open_task(&alice, &bob, "work");
+        simulation.assert_delivered(request);
+        assert_eq!(barriers.try_iter().count().min(1), expected_count);
     }
 }
 

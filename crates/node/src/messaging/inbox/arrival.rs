@@ -40,6 +40,9 @@ impl Recorder<'_> {
         let key = InboxKey::from(&header);
         let send = accepted.content.send;
         if accepted.content.task.is_some_and(|part| !part.is_update()) {
+            if accepted.is_mailbox_empty {
+                self.barriers.record_empty_mailbox(key, send, services.now());
+            }
             // The answer can then arrive before the first poll.
             self.barriers.try_pass_barrier(services, key, accepted.sender.home, send);
         }

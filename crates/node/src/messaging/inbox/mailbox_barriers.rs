@@ -49,6 +49,16 @@ impl MailboxBarriers {
         }
     }
 
+    /// Spares the request `key` a round trip and a commit, unless its sender may have queued a cancellation.
+    pub fn record_empty_mailbox(&mut self, key: InboxKey, send: Option<SendIdentity>, now: Now) {
+        if let Some(barriers) = self.0.get_mut(&key.agent)
+            && now.monotonic < barriers.attached_at + MAILBOX_BARRIER_TIMEOUT
+            && !barriers.is_sent_before_attach(send, now)
+        {
+            barriers.answers.entry(key.sender).or_insert(true);
+        }
+    }
+
     /// Returns whether the request `key` may be claimed, and otherwise asks the hub once.
     pub fn try_pass_barrier(
         &mut self,

@@ -53,6 +53,7 @@ pub struct AcceptedMessage {
     pub header: EnvelopeHeader,
     pub sender: VerifiedSender,
     pub content: MessageContent,
+    pub is_mailbox_empty: bool,
 }
 
 struct Arrival {
@@ -559,7 +560,8 @@ fn dispatch_content(
             let content = decode_message(services, &header, content)?;
             services.tasks.handle_peer_fence(services.context, header.sender, content.sender_fence);
             services.receipts.tokens.record_offer(&header, &content);
-            let accepted = AcceptedMessage { header, sender, content };
+            let is_mailbox_empty = arrival.transfer.is_mailbox_empty;
+            let accepted = AcceptedMessage { header, sender, content, is_mailbox_empty };
             Ok(inbox.receive_message(services, arrival.stream(), accepted))
         }
         EnvelopeKind::Receipt => {
