@@ -47,6 +47,8 @@ fn main() {
     let mut rng = ChaCha8Rng::seed_from_u64(arguments.seed);
     let mut simulation = start_federation(&arguments);
     let mut senders = create_agents(&mut simulation);
+    // Only warm links outlast this.
+    simulation.run_for(Duration::from_mins(6));
     let mut recipients = senders.clone();
     senders.shuffle(&mut rng);
     recipients.shuffle(&mut rng);
