@@ -70,7 +70,7 @@ impl StandbyWatch {
         self.is_awaiting_answer = !pins.is_empty();
         if self.is_awaiting_answer {
             let entries = pins.into_iter().map(|(agent, tip)| WatchEntry { agent, tip }).collect();
-            context.io.send(link, BroadcastFrame::Watch { entries, tag: Some(0) });
+            context.io.send_early(link, BroadcastFrame::Watch { entries, tag: Some(0) });
         }
     }
 
