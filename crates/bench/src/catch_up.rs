@@ -18,11 +18,8 @@ const CATCH_UP: &str = include_str!("../../../scenarios/benchmarks/catch-up.toml
 const RESTORES: [(u32, u32); 6] =
     [(0, 0), (0, 300), (300, 0), (300, 300), (100_000, 0), (100_000, 300)];
 
-pub async fn measure_catch_up(
-    binary: &Path,
-    costs: &Primitives,
-    results: &mut Results,
-) -> Result<()> {
+pub async fn measure_catch_up(binary: &Path, results: &mut Results) -> Result<()> {
+    let costs = &Primitives::measure(binary, results).await?;
     let (_, history) = record_scenario(binary, &CATCH_UP.parse()?).await?;
     let starts = list_restarts(&history);
     ensure!(starts.len() == RESTORES.len(), "hub 0 was restarted {} times", starts.len());

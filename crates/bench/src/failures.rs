@@ -21,11 +21,8 @@ const MASS_ROTATION: &str = include_str!("../../../scenarios/benchmarks/mass-rot
 /// The attached copy gets this long to rotate before the new process recovers.
 const CLONE_RULE_WAIT_MS: f64 = 2000.0;
 
-pub async fn measure_restore(
-    binary: &Path,
-    costs: &Primitives,
-    results: &mut Results,
-) -> Result<()> {
+pub async fn measure_restore(binary: &Path, results: &mut Results) -> Result<()> {
+    let costs = &Primitives::measure(binary, results).await?;
     let scenario = HUB_RESTORE.parse()?;
     let run @ (report, _) = &record_scenario(binary, &scenario).await?;
     add_recovery(
@@ -44,21 +41,18 @@ pub async fn measure_restore(
 
 pub async fn measure_restore_with_shared_links(
     binary: &Path,
-    costs: &Primitives,
     results: &mut Results,
     agent_count: u32,
 ) -> Result<()> {
+    let costs = &Primitives::measure(binary, results).await?;
     let run = record_scenario(binary, &build_restore_with_shared_links(agent_count)?).await?;
     let name = format!("Restore, {agent_count} agents, one link per node");
     add_recovery(results, &name, &run, costs.estimate_restore_ms(agent_count, 0));
     Ok(())
 }
 
-pub async fn measure_revocation(
-    binary: &Path,
-    costs: &Primitives,
-    results: &mut Results,
-) -> Result<()> {
+pub async fn measure_revocation(binary: &Path, results: &mut Results) -> Result<()> {
+    let costs = &Primitives::measure(binary, results).await?;
     let scenario = EMERGENCY_ROTATIONS.parse()?;
     let report = run_scenario(binary, &scenario).await?;
     let p99 = read_percentile(report.revocation_ms.p99);
@@ -72,11 +66,8 @@ pub async fn measure_revocation(
 }
 
 /// The background traffic alone keeps most of 8 cores busy, which a hub's own machine would not be.
-pub async fn measure_without_background(
-    binary: &Path,
-    costs: &Primitives,
-    results: &mut Results,
-) -> Result<()> {
+pub async fn measure_without_background(binary: &Path, results: &mut Results) -> Result<()> {
+    let costs = &Primitives::measure(binary, results).await?;
     let mut runs = Vec::new();
     for text in [HUB_RESTORE, EMERGENCY_ROTATIONS] {
         let mut scenario = text.parse()?;
@@ -96,11 +87,8 @@ pub async fn measure_without_background(
 }
 
 /// The large hub without the background traffic, of which three quarters would pass through it.
-pub async fn measure_restore_of_rotated_hub(
-    binary: &Path,
-    costs: &Primitives,
-    results: &mut Results,
-) -> Result<()> {
+pub async fn measure_restore_of_rotated_hub(binary: &Path, results: &mut Results) -> Result<()> {
+    let costs = &Primitives::measure(binary, results).await?;
     let mut scenario = build_restore_with_shared_links(100_000)?;
     remove_traffic(&mut scenario, "background")?;
     let run = record_scenario(binary, &scenario).await?;
@@ -109,11 +97,8 @@ pub async fn measure_restore_of_rotated_hub(
     Ok(())
 }
 
-pub async fn measure_mass_rotation(
-    binary: &Path,
-    costs: &Primitives,
-    results: &mut Results,
-) -> Result<()> {
+pub async fn measure_mass_rotation(binary: &Path, results: &mut Results) -> Result<()> {
+    let costs = &Primitives::measure(binary, results).await?;
     let report = run_scenario(binary, &MASS_ROTATION.parse()?).await?;
     let duration =
         read_percentile(report.rotation_ms.max).max(read_percentile(report.revocation_ms.max));

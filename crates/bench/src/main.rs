@@ -27,12 +27,11 @@ use zoweave_lab::cluster::find_binary;
 use zoweave_runtime::process::{listen_for_stop_signal, raise_descriptor_limit};
 
 use crate::results::Results;
-use crate::roofline::Primitives;
 use crate::workloads::{backlog, commands, payloads, traffic};
 
 /// Measures Zoweave beside NATS JetStream, keripy and the hardware's limits.
 ///
-/// nats-server 2.10 or later is taken from NATS_SERVER or PATH. keripy is installed on first use.
+/// nats-server 2.11 or later is taken from NATS_SERVER or PATH. keripy is installed on first use.
 /// Data goes to the temporary directory, so set TMPDIR to the disk under test.
 #[derive(Parser)]
 struct Arguments {
@@ -85,10 +84,12 @@ enum Benchmark {
     Tails,
     /// Verify and store key events, against keripy
     KeyEvents,
-    /// Two hubs at 833 messages a second, against NATS
+    /// Six hubs at 833 messages a second, against NATS with three replicas
     Latency,
-    /// The highest sustainable rate through two hubs, against NATS, and twice that rate
+    /// Their highest rate with a p99 under 1 s, against the same
     Throughput,
+    /// The CPU time of hubs and nodes for a message that shares no batch
+    LoneMessages,
     /// One hub, driven with envelopes that were sealed in advance
     Relay,
     /// Memory of idle processes
@@ -136,7 +137,6 @@ async fn run_benchmarks(arguments: Arguments) -> Result<()> {
     };
     let results = &mut Results::default();
     for _ in 0..arguments.repeats {
-        let costs = &Primitives::measure(binary, results).await?;
         for benchmark in benchmarks {
             eprintln!("benchmark: {benchmark:?}");
             match benchmark {
@@ -149,31 +149,29 @@ async fn run_benchmarks(arguments: Arguments) -> Result<()> {
                 Benchmark::BrokenPaths => failover::measure_broken_paths(binary, results).await,
                 Benchmark::SiteCrash => failover::measure_site_crash(binary, results).await,
                 Benchmark::NodeRestore => failover::measure_node_restore(binary, results).await,
-                Benchmark::Restore => failures::measure_restore(binary, costs, results).await,
+                Benchmark::Restore => failures::measure_restore(binary, results).await,
                 Benchmark::RestoreSharedLinks => {
-                    failures::measure_restore_with_shared_links(binary, costs, results, 8_000).await
+                    failures::measure_restore_with_shared_links(binary, results, 8_000).await
                 }
                 Benchmark::RestoreLargeHub => {
-                    failures::measure_restore_with_shared_links(binary, costs, results, 100_000)
-                        .await
+                    failures::measure_restore_with_shared_links(binary, results, 100_000).await
                 }
-                Benchmark::CatchUp => catch_up::measure_catch_up(binary, costs, results).await,
-                Benchmark::Reconnect => reconnect::measure_reconnect(binary, costs, results).await,
+                Benchmark::CatchUp => catch_up::measure_catch_up(binary, results).await,
+                Benchmark::Reconnect => reconnect::measure_reconnect(binary, results).await,
                 Benchmark::Tails => tails::measure_tails(binary, results).await,
                 Benchmark::NoBackground => {
-                    failures::measure_without_background(binary, costs, results).await
+                    failures::measure_without_background(binary, results).await
                 }
                 Benchmark::RestoreRotatedHub => {
-                    failures::measure_restore_of_rotated_hub(binary, costs, results).await
+                    failures::measure_restore_of_rotated_hub(binary, results).await
                 }
-                Benchmark::Revocation => failures::measure_revocation(binary, costs, results).await,
-                Benchmark::MassRotation => {
-                    failures::measure_mass_rotation(binary, costs, results).await
-                }
+                Benchmark::Revocation => failures::measure_revocation(binary, results).await,
+                Benchmark::MassRotation => failures::measure_mass_rotation(binary, results).await,
                 Benchmark::Clone => failures::measure_clone(binary, results).await,
                 Benchmark::KeyEvents => key_events::measure_key_events(results).await,
-                Benchmark::Latency => messages::measure_latency(binary, costs, results).await,
+                Benchmark::Latency => messages::measure_latency(binary, results).await,
                 Benchmark::Throughput => messages::measure_throughput(binary, results).await,
+                Benchmark::LoneMessages => messages::measure_lone_messages(binary, results).await,
                 Benchmark::Relay => relay::measure_relay(binary, results).await,
                 Benchmark::Memory => memory::measure_memory(binary, results).await,
                 Benchmark::Payloads => payloads::measure_payloads(binary, results).await,

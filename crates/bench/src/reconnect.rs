@@ -27,11 +27,8 @@ struct Client {
     login: Login,
 }
 
-pub async fn measure_reconnect(
-    binary: &Path,
-    costs: &Primitives,
-    results: &mut Results,
-) -> Result<()> {
+pub async fn measure_reconnect(binary: &Path, results: &mut Results) -> Result<()> {
+    let costs = &Primitives::measure(binary, results).await?;
     let mut fixture = Fixture::start(binary, 0).await?;
     let invitation = fixture.local.hubs[0].directory.create_invitation()?;
     let mut clients: Vec<_> = (0..CLIENT_COUNT).map(|_| Client::new(&invitation)).collect();

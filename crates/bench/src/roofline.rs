@@ -93,11 +93,6 @@ impl Primitives {
         f64::from(client_count) * (self.accept + self.verify)
     }
 
-    /// Both nodes sync once. The message crosses five connections, and the hub confirms the claim.
-    pub fn estimate_message_ms(&self) -> f64 {
-        self.sign + self.verify + 2.0 * self.sync + 3.5 * self.round_trip
-    }
-
     /// The node and the pinning node each sync once, and the event crosses three links.
     pub fn estimate_revocation_ms(&self) -> f64 {
         6.0 * self.sign + 3.0 * self.verify + 2.0 * self.sync + 1.5 * self.round_trip

@@ -55,13 +55,10 @@ impl Connection {
         Ok(self.reader.get_ref().set_read_timeout(Some(timeout))?)
     }
 
-    /// Calls the JetStream API.
+    /// Calls the JetStream API. A null `request` sends no body.
     pub fn call_api(&mut self, endpoint: &str, request: &Value) -> Result<Value> {
-        self.publisher.publish(
-            &format!("$JS.API.{endpoint}"),
-            &self.inbox,
-            request.to_string().as_bytes(),
-        )?;
+        let body = if request.is_null() { String::new() } else { request.to_string() };
+        self.publisher.publish(&format!("$JS.API.{endpoint}"), &self.inbox, body.as_bytes())?;
         self.publisher.flush()?;
         let response: Value = serde_json::from_slice(&self.read_message()?.payload)?;
         ensure!(response.get("error").is_none(), "NATS refused {endpoint}: {response}");

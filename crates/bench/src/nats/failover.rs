@@ -14,7 +14,7 @@ use zoweave_launcher::retry_until_ok;
 
 use super::client::{Connection, Publisher};
 use super::servers::Servers;
-use super::{ScheduledMessage, build_schedule, consume_messages, publish_message};
+use super::{ScheduledMessage, build_schedules, consume_messages, publish_message};
 use crate::results::compute_quantile;
 
 /// That of the traffic `to-hub` in scenarios/hub-outage.toml.
@@ -42,7 +42,7 @@ pub async fn measure_failover(signal: Signal) -> Result<f64> {
     let request = json!({ "stream_name": "MAIL", "config": consumer });
     origin.call_api("CONSUMER.CREATE.MAIL.recipient", &request)?;
 
-    let schedule = &build_schedule(MESSAGES_PER_SECOND, 1, DURATION)?;
+    let schedule = &build_schedules(MESSAGES_PER_SECOND, 1, DURATION)?[0];
     let (start, publisher, inbox) =
         (Instant::now(), origin.publisher.clone(), origin.inbox.clone());
     let (stored_sender, stored_indexes) = mpsc::channel();

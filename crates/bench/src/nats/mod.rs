@@ -4,6 +4,7 @@
 mod client;
 mod failover;
 mod servers;
+mod streams;
 
 use std::time::{Duration, Instant};
 
@@ -14,10 +15,12 @@ use zoweave_lab::plan::random::{Ranking, derive_rng};
 use self::client::{Connection, Publisher};
 pub use self::failover::measure_failover;
 use self::servers::Servers;
-use crate::messages::{AGENTS_PER_HUB, PAYLOAD_BYTES, TRIAL_DURATION, Trial};
+use self::streams::open_stream;
+use crate::messages::{PAYLOAD_BYTES, SENDER_COUNT, TRIAL_DURATION, Trial};
 use crate::process::read_cpu_seconds;
 use crate::results::compute_quantile;
 
+const STREAM_COUNT: usize = 4;
 /// A trial that is this far behind its schedule has failed.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -26,86 +29,80 @@ struct ScheduledMessage {
     subject: String,
 }
 
-pub async fn run_trial(rate: f64, stream_count: u32) -> Result<Trial> {
-    let (servers, mut origin, mut destination) = Servers::start(stream_count).await?;
-    let schedule = build_schedule(rate, stream_count, TRIAL_DURATION)?;
-    wait_for_streams(&mut origin, &mut destination, stream_count)?;
-
+/// Sends through three servers, which each hold a replica of every stream and consumer.
+pub async fn run_trial(rate: f64) -> Result<Trial> {
+    let (servers, addresses) = Servers::start_cluster()?;
+    let mut streams = Vec::new();
+    for (index, schedule) in
+        build_schedules(rate, STREAM_COUNT, TRIAL_DURATION)?.into_iter().enumerate()
+    {
+        streams.push((open_stream(&addresses, index).await?, schedule));
+    }
     let process_groups = [servers.list_process_ids(), vec![std::process::id()]];
     let cpu_seconds_before = process_groups.each_ref().map(|ids| read_cpu_seconds(ids));
-    let (start, publisher, inbox) =
-        (Instant::now(), origin.publisher.clone(), origin.inbox.clone());
-    let (submit_delays, latencies) = std::thread::scope(|scope| {
-        // A message that is not stored is not consumed either, so the answers need no inspection.
-        scope.spawn(|| schedule.iter().try_for_each(|_| origin.read_message().map(drop)));
-        let consumer = scope.spawn(|| consume_messages(&mut destination, &schedule, start));
-        (
-            publish_messages(&publisher, &inbox, &schedule, start),
-            consumer.join().expect("the consumer does not panic"),
-        )
+    let start = Instant::now();
+    let results: Result<Vec<_>> = std::thread::scope(|scope| {
+        let threads = streams.into_iter().map(|(connections, schedule)| {
+            scope.spawn(move || drive_stream(connections, &schedule, start))
+        });
+        let threads = Vec::from_iter(threads).into_iter();
+        threads.map(|thread| thread.join().expect("a client does not panic")).collect()
     });
     let [server_seconds, own_seconds] =
         [0, 1].map(|index| read_cpu_seconds(&process_groups[index]) - cpu_seconds_before[index]);
     servers.stop().await?;
-    let latencies = latencies?;
+    let (submit_delays, latencies): (Vec<_>, Vec<_>) = results?.into_iter().unzip();
+    let latencies = latencies.concat();
     Ok(Trial {
         rate,
         is_all_delivered: latencies.iter().all(|latency| latency.is_finite()),
         p50_ms: compute_quantile(&latencies, 0.5),
         p99_ms: compute_quantile(&latencies, 0.99),
-        server_cpu_us_per_message: server_seconds * 1e6 / schedule.len() as f64,
-        node_cpu_us_per_message: 0.0,
+        cpu_us_per_message: server_seconds * 1e6 / latencies.len() as f64,
         generator_core_count: own_seconds / TRIAL_DURATION.as_secs_f64(),
-        // An overloaded server stops reading, which fails the trial and not the benchmark.
-        submit_delay_p99_ms: compute_quantile(&submit_delays.unwrap_or_default(), 0.99),
+        submit_delay_p99_ms: compute_quantile(&submit_delays.concat(), 0.99),
     })
 }
 
-fn build_schedule(
-    rate: f64,
-    stream_count: u32,
-    duration: Duration,
-) -> Result<Vec<ScheduledMessage>> {
-    let rng = &mut derive_rng(rand::random(), "nats");
-    let ranking =
-        Ranking::new((0..AGENTS_PER_HUB).collect(), 1.0, rng).map_err(anyhow::Error::msg)?;
-    let mut offset = Duration::ZERO;
-    let draw_message = || {
-        offset += Duration::from_secs_f64(-(1.0 - rng.random::<f64>()).ln() / rate);
-        // One stream per pair keeps the order that Zoweave keeps, and spreads the load most evenly.
-        let (sender, recipient) = (ranking.draw_instance(rng), ranking.draw_instance(rng));
-        let subject = format!("mailbox.{}.{recipient}", (sender + recipient) % stream_count);
-        (offset < duration).then_some(ScheduledMessage { offset, subject })
-    };
-    Ok(std::iter::from_fn(draw_message).collect())
+/// Returns the submit delays and the latencies of one stream's messages.
+fn drive_stream(
+    [mut origin, mut destination]: [Connection; 2],
+    schedule: &[ScheduledMessage],
+    start: Instant,
+) -> Result<(Vec<f64>, Vec<f64>)> {
+    let (publisher, inbox) = (origin.publisher.clone(), origin.inbox.clone());
+    std::thread::scope(|scope| {
+        // A message that is not stored is not consumed either, so the answers need no inspection.
+        scope.spawn(|| schedule.iter().try_for_each(|_| origin.read_message().map(drop)));
+        let consumer = scope.spawn(|| consume_messages(&mut destination, schedule, start));
+        // An overloaded server stops reading, which fails the trial and not the benchmark.
+        let delays = publish_messages(&publisher, &inbox, schedule, start).unwrap_or_default();
+        Ok((delays, consumer.join().expect("the consumer does not panic")?))
+    })
 }
 
-/// Starts the pull requests, and passes one message through each stream, since the destination
-/// connects to its sources asynchronously.
-fn wait_for_streams(
-    origin: &mut Connection,
-    destination: &mut Connection,
-    stream_count: u32,
-) -> Result<()> {
-    const MAX_READ_ATTEMPTS: usize = 12;
-    for index in 0..stream_count {
-        let pull_subject = format!("$JS.API.CONSUMER.MSG.NEXT.DESTINATION_{index}.recipient");
-        destination.publisher.publish(
-            &pull_subject,
-            &destination.inbox,
-            br#"{"batch":100000000}"#,
-        )?;
-        origin.publisher.publish(&format!("mailbox.{index}.probe"), &origin.inbox, b"probe")?;
-        origin.read_message()?;
+/// Returns each stream's messages.
+fn build_schedules(
+    rate: f64,
+    stream_count: usize,
+    duration: Duration,
+) -> Result<Vec<Vec<ScheduledMessage>>> {
+    let rng = &mut derive_rng(rand::random(), "nats");
+    let ranking =
+        Ranking::new((0..SENDER_COUNT).collect(), 1.0, rng).map_err(anyhow::Error::msg)?;
+    let mut schedules = Vec::from_iter((0..stream_count).map(|_| Vec::new()));
+    let mut offset = Duration::ZERO;
+    loop {
+        offset += Duration::from_secs_f64(-(1.0 - rng.random::<f64>()).ln() / rate);
+        if offset >= duration {
+            return Ok(schedules);
+        }
+        // One stream per pair keeps the order that Zoweave keeps, and spreads the load most evenly.
+        let (sender, recipient) = (ranking.draw_instance(rng), ranking.draw_instance(rng));
+        let index = (sender + recipient) as usize % stream_count;
+        let subject = format!("mailbox.{index}.{recipient}");
+        schedules[index].push(ScheduledMessage { offset, subject });
     }
-    for _ in 0..stream_count {
-        let message = (0..MAX_READ_ATTEMPTS).find_map(|_| destination.read_message().ok());
-        let reply_subject = message
-            .and_then(|message| message.reply_subject)
-            .context("a NATS stream did not start")?;
-        destination.publisher.publish(&reply_subject, "", b"")?;
-    }
-    Ok(())
 }
 
 /// Returns how late each message was submitted, in milliseconds.

@@ -93,18 +93,8 @@ pub async fn measure_overload(binary: &Path, results: &mut Results) -> Result<()
         capacity =
             run_at_rate(binary, &scenario, rate).await?.traffic["messages"].delivered_per_second;
     }
-    compare_with_twice_the_rate(binary, &scenario, (capacity, "the capacity"), results).await
-}
-
-/// Runs the traffic `messages` of `scenario` at the named rate and at twice that rate.
-pub async fn compare_with_twice_the_rate(
-    binary: &Path,
-    scenario: &Table,
-    (rate, rate_name): (f64, &str),
-    results: &mut Results,
-) -> Result<()> {
     let collect_figures = async |rate| {
-        let report = run_at_rate(binary, scenario, rate).await?;
+        let report = run_at_rate(binary, &scenario, rate).await?;
         let traffic = &report.traffic["messages"];
         let read_mib = |kind| report.resources[kind].peak_memory_bytes as f64 / f64::from(1 << 20);
         anyhow::Ok([
@@ -115,12 +105,12 @@ pub async fn compare_with_twice_the_rate(
             ("peak MiB of both hubs", read_mib("hub")),
         ])
     };
-    let references = collect_figures(rate).await?;
+    let references = collect_figures(capacity).await?;
     for ((name, value), (_, reference)) in
-        collect_figures(2.0 * rate).await?.into_iter().zip(references)
+        collect_figures(2.0 * capacity).await?.into_iter().zip(references)
     {
         results.add_comparison(
-            &format!("Twice {rate_name}: {name}"),
+            &format!("Twice the capacity: {name}"),
             value,
             "at that rate",
             reference,
