@@ -55,12 +55,15 @@ struct RunArguments {
     #[command(flatten)]
     host_arguments: HostArguments,
     /// This host's position in --hosts
-    #[arg(long, requires_all = ["hosts", "start_time", "history", "directory"], help_heading = MULTI_HOST_HEADING)]
+    #[arg(long, requires_all = ["hosts", "start", "history", "directory"], help_heading = MULTI_HOST_HEADING)]
     #[arg(conflicts_with_all = ["report", "html"])]
     host_index: Option<u32>,
     /// Time 0 in seconds since the Unix epoch; if it has passed, the run is resumed
-    #[arg(long, requires = "host_index", value_name = "SECONDS", help_heading = MULTI_HOST_HEADING)]
+    #[arg(long, group = "start", requires = "host_index", value_name = "SECONDS", help_heading = MULTI_HOST_HEADING)]
     start_time: Option<u32>,
+    /// Instead of --start-time: time 0 is this long after host 0's lab starts, such as 90s
+    #[arg(long, group = "start", requires = "host_index", value_name = "DURATION", help_heading = MULTI_HOST_HEADING)]
+    start_after: Option<humantime::Duration>,
     /// Where each hub's nodes run
     #[arg(long, value_enum, default_value_t, help_heading = MULTI_HOST_HEADING)]
     node_placement: NodePlacement,
@@ -144,8 +147,15 @@ fn run_scenario(arguments: RunArguments) -> Result<bool> {
         arguments.history.unwrap_or_else(|| workspace.directory.join("history.jsonl"));
 
     let run = async {
-        if let Some((hosts, start_time)) = hosts.zip(arguments.start_time) {
-            let epoch = Timestamp(u64::from(start_time) * 1000);
+        if let Some(hosts) = hosts {
+            let epoch = match arguments.start_time {
+                Some(start_time) => Timestamp(u64::from(start_time) * 1000),
+                None => {
+                    let delay = arguments.start_after.expect("--host-index requires one of them");
+                    hosts.agree_on_epoch(*delay).await?
+                }
+            };
+            eprintln!("the start time is {}", epoch.0 / 1000);
             return run_on_host(plan.clone(), &workspace, &history_path, &hosts, epoch)
                 .await
                 .map(|()| None);

@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout};
 use zoweave_protocol::Timestamp;
 
 use super::Hosts;
-use crate::history::{Clock, Recorder, SECOND, Time, read_wall_clock};
+use crate::history::{Clock, Recorder, SECOND, Time, convert_to_time, read_wall_clock};
 
 const SAMPLE_COUNT: usize = 8;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -28,6 +28,28 @@ impl Clock {
 }
 
 impl Hosts {
+    /// Returns the time 0 that host 0 chooses: the first whole second that is `delay` after its call.
+    pub async fn agree_on_epoch(&self, delay: Duration) -> Result<Timestamp> {
+        if self.index == 0 {
+            let seconds = (read_wall_clock() + convert_to_time(delay)) / SECOND + 1;
+            return Ok(Timestamp(seconds as u64 * 1000));
+        }
+        let deadline = Instant::now() + MEASUREMENT_TIMEOUT;
+        loop {
+            match self.exchange_status(None, false).await {
+                Err(_) if Instant::now() < deadline => tokio::time::sleep(RETRY_DELAY).await,
+                result => {
+                    let address = self.get_address(0, self.base_port);
+                    return result.map(|status| status.epoch).with_context(|| {
+                        format!(
+                            "UDP address {address} did not answer within {MEASUREMENT_TIMEOUT:?}"
+                        )
+                    });
+                }
+            }
+        }
+    }
+
     /// Records the error of the `first` offset until `end`, when the drain takes over the status service.
     pub async fn record_drift(
         &self,
@@ -58,7 +80,7 @@ impl Hosts {
         let (mut samples, mut last_error) = (Vec::new(), String::new());
         while samples.len() < SAMPLE_COUNT && Instant::now() < deadline {
             let sent = read_wall_clock();
-            match self.exchange_status(epoch, false).await {
+            match self.exchange_status(Some(epoch), false).await {
                 Ok(status) => {
                     let error = (read_wall_clock() - sent) / 2;
                     let offset = (sent + error).saturating_sub(status.wall_time);

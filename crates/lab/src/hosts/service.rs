@@ -1,4 +1,4 @@
-//! The UDP service of host 0. It tells the other hosts its clock, and whether all have drained.
+//! The UDP service of host 0. It tells the other hosts its clock, the start time, and whether all have drained.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -16,8 +16,8 @@ const MAX_DATAGRAM_BYTES: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 struct HostStatus {
-    /// Identifies the run.
-    epoch: Timestamp,
+    /// Identifies the run. Absent while the host asks for it.
+    epoch: Option<Timestamp>,
     host: u32,
     /// The scenario has ended, and the host awaits no outcome.
     is_drained: bool,
@@ -25,6 +25,7 @@ struct HostStatus {
 
 #[derive(Serialize, Deserialize)]
 pub struct RunStatus {
+    pub epoch: Timestamp,
     /// Host 0's clock.
     pub wall_time: Time,
     /// All hosts were drained at one time. It is never cleared, since hosts exit once they see it.
@@ -46,9 +47,9 @@ impl Hosts {
             let mut buffer = [0; MAX_DATAGRAM_BYTES];
             while let Ok((length, sender)) = socket.recv_from(&mut buffer).await {
                 let status = codec::decode::<HostStatus>(&buffer[..length]).ok();
-                let Some(status) =
-                    status.filter(|status| status.epoch == epoch && status.host < host_count)
-                else {
+                let Some(status) = status.filter(|status| {
+                    status.epoch.is_none_or(|other| other == epoch) && status.host < host_count
+                }) else {
                     continue;
                 };
                 if status.is_drained {
@@ -56,8 +57,11 @@ impl Hosts {
                 } else if !busy_hosts.is_empty() {
                     busy_hosts.insert(status.host);
                 }
-                let reply =
-                    RunStatus { wall_time: read_wall_clock(), is_drained: busy_hosts.is_empty() };
+                let reply = RunStatus {
+                    epoch,
+                    wall_time: read_wall_clock(),
+                    is_drained: busy_hosts.is_empty(),
+                };
                 let _ = socket.send_to(&codec::encode(&reply), sender).await;
             }
         });
@@ -65,7 +69,11 @@ impl Hosts {
     }
 
     /// Makes one attempt to tell host 0 whether this host `is_drained`.
-    pub async fn exchange_status(&self, epoch: Timestamp, is_drained: bool) -> Result<RunStatus> {
+    pub async fn exchange_status(
+        &self,
+        epoch: Option<Timestamp>,
+        is_drained: bool,
+    ) -> Result<RunStatus> {
         // A new socket receives no late reply to an earlier attempt.
         let socket = UdpSocket::bind(self.get_listen_address(0)).await?;
         socket.connect(self.get_address(0, self.base_port)).await?;

@@ -128,7 +128,7 @@ pub async fn run_on_host(
         eprintln!("ready {} s before the start time", -now / SECOND);
     }
     let is_run_drained = async |is_drained| {
-        hosts.exchange_status(epoch, is_drained).await.is_ok_and(|status| status.is_drained)
+        hosts.exchange_status(Some(epoch), is_drained).await.is_ok_and(|status| status.is_drained)
     };
     drive_run(context, earlier, if is_resumed { now } else { 0 }, is_run_drained).await?;
     tokio::time::sleep(LINGER_TIME).await;

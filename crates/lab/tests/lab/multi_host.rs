@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::process::{Child, Command};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use serde_json::Value;
 use zoweave_lab::cluster::Keys;
@@ -102,6 +102,24 @@ fn areas_hold_five_members_of_each_group_unless_their_hints_are_off() {
             assert_eq!(members.filter(|member| member % 2 == home % 2).count(), expected_count);
         }
     }
+}
+
+#[tokio::test]
+async fn hosts_take_the_start_time_of_host_0() {
+    let [_, _, high, low] = std::process::id().to_be_bytes();
+    let names = Vec::from([230, 231].map(|subnet| format!("127.{subnet}.{high}.{low}")));
+    let [server, client] = [0, 1].map(|index| Hosts::new(names.clone(), index, 7500).unwrap());
+    let serve_epoch = async {
+        let earliest = read_wall_clock() + 60 * SECOND;
+        let epoch = server.agree_on_epoch(Duration::from_secs(60)).await.unwrap();
+        assert!(epoch.0 as i64 * 1000 >= earliest);
+        server.serve_status(epoch).await.unwrap();
+        epoch
+    };
+
+    let (received, chosen) = tokio::join!(client.agree_on_epoch(Duration::ZERO), serve_epoch);
+
+    assert_eq!(received.unwrap(), chosen);
 }
 
 #[tokio::test]
