@@ -187,7 +187,9 @@ fn find_metric(value: &Value, path: &str) -> Option<f64> {
     value.as_object()?.iter().find_map(|(key, field)| match (path.strip_prefix(key)?, field) {
         ("", Value::Null) => Some(f64::INFINITY),
         ("", Value::Bool(flag)) => Some(f64::from(*flag)),
-        ("", Value::Object(counts)) if key == "failed" => counts.values().map(Value::as_f64).sum(),
+        ("", Value::Object(counts)) if key == "failed" => {
+            counts.values().map(Value::as_u64).sum::<Option<u64>>().map(|sum| sum as f64)
+        }
         ("", _) => field.as_f64(),
         (rest, _) => {
             // A reason that never occurred is absent from the report.
