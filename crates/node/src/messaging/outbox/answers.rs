@@ -154,9 +154,15 @@ impl Outbox {
             }
             (_, TransferAnswer::Located(location)) => {
                 let message = services.store().get(&PENDING, &(key.sender, key.message_id));
-                if !message.is_some_and(|message| stream.has_passed(&message)) {
+                let Some(message) = message.filter(|message| stream.has_passed(message)) else {
                     return;
-                }
+                };
+                stream.record_claim_state(
+                    services.store(),
+                    (key.sender, key.message_id),
+                    &message,
+                    location == Location::Claimed,
+                );
                 if purpose == ProbePurpose::LocateFirst {
                     stream.set_diagnosis(services.now().monotonic, Diagnosis::Located(location));
                 }

@@ -210,7 +210,9 @@ impl Outbox {
                 {
                     (WaitCause::SenderLinkBusy, None)
                 }
-                Some(Diagnosis::Located(Location::Claimed)) if stream.head != Some(id) => {
+                Some(Diagnosis::Located(Location::Claimed))
+                    if stream.head != Some(id) && !stream.is_known_as_claimed(message) =>
+                {
                     (WaitCause::Queued, None)
                 }
                 Some(Diagnosis::Located(location)) => (convert_location(location), None),

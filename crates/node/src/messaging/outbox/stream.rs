@@ -74,6 +74,8 @@ pub(super) struct Stream {
     pub is_loss_suspected: bool,
     /// With the time at which it was first seen.
     pub diagnosis: Option<(Diagnosis, Instant)>,
+    /// The last of the consecutive messages that probes have found claimed, and its position.
+    last_claimed: Option<(MessageId, u64)>,
     /// When an operator's query last caused probes.
     pub inspected_at: Instant,
     /// Saves operators' queries a read, until the head changes.
@@ -107,6 +109,39 @@ impl Stream {
         let further_count =
             if std::mem::take(&mut self.is_loss_suspected) { MAX_PROBE_COUNT } else { 0 };
         self.probe_cursor = self.head.map(|head| (head, further_count));
+    }
+
+    pub fn is_known_as_claimed(&self, message: &PendingMessage) -> bool {
+        self.last_claimed.is_some_and(|(_, position)| message.position <= position)
+    }
+
+    /// Notes a probe's answer. After a claimed message it probes for the next one that may be claimed.
+    pub fn record_claim_state(
+        &mut self,
+        store: &Store,
+        (agent, id): OutboxKey,
+        message: &PendingMessage,
+        is_claimed: bool,
+    ) {
+        if !is_claimed {
+            self.last_claimed.take_if(|(_, position)| message.position <= *position);
+            return;
+        }
+        self.last_claimed.take_if(|(last, _)| !store.contains(&PENDING, &(agent, *last)));
+        let previous = self.get_previous(id, message);
+        // Claims follow the stream's order, except that a task's update can overtake.
+        let is_in_order = !message.task.is_some_and(|part| part.is_update())
+            || previous
+                .is_none_or(|previous| self.last_claimed.is_some_and(|(id, _)| id == previous));
+        if is_in_order && !self.is_known_as_claimed(message) {
+            self.last_claimed = Some((id, message.position));
+        } else if previous.is_some() {
+            return;
+        }
+        let next = self
+            .last_claimed
+            .and_then(|(id, _)| self.get_next(id, &store.get(&PENDING, &(agent, id))?));
+        self.probe_cursor = self.probe_cursor.or(next.map(|id| (id, 0)));
     }
 
     /// Returns the next transmitted message to probe for.

@@ -65,6 +65,26 @@ fn wait_names_the_hop_and_the_cause_within_seconds_of_a_change() {
 }
 
 #[test]
+fn each_claimed_message_of_a_stream_is_shown_as_claimed() {
+    for claimed_count in 1..=5 {
+        let (mut simulation, alice, bob) = start_pair();
+        simulation.set_consumer_mode(1, ConsumerMode::Idle);
+        let messages = [(); 5].map(|()| send_text(&mut simulation, &alice, &bob, "text"));
+        simulation.run_for(SETTLE_TIME);
+        let consumer = &mut consumers::create_consumer("slow", claimed_count);
+        assert_eq!(consumers::poll_inbox(&mut simulation, consumer).len(), claimed_count);
+        simulation.run_for(Duration::from_secs(3));
+
+        let causes = messages
+            .map(|message| get_message_info(&mut simulation, &alice, &message).wait.unwrap().cause);
+
+        let get_cause =
+            |index| if index < claimed_count { WaitCause::Claimed } else { WaitCause::Queued };
+        assert_eq!(causes, std::array::from_fn(get_cause));
+    }
+}
+
+#[test]
 fn streams_are_listed_oldest_first_and_messages_by_page() {
     let (mut simulation, alice, bob) = start_pair();
     let carol = simulation.create_agent(1, "carol");
