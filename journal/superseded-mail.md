@@ -43,3 +43,10 @@ When the account is full, a restored sender's copy stays at the hub. Any other s
 ## Finding the rows
 
 An index from senders to recipients would cost every message. A scan instead seeks from pair to pair, at most every 2 s, and reads only the rows of the senders that are due.
+
+## What the simulator found
+
+Ordinary seeds rarely restore a sender whose mail waits: removing either rule failed 1 and 3 of 400. In the scenario `HeldMail` it fails 24 and 34 of 60.
+
+That scenario then failed 7 of 700 seeds with all rules. A recipient had restarted between a claim and its offer, and the sender was restored meanwhile. The claim was withheld, and with a
+live consumer would have become a dead letter only 7 days after its expiry. It is now reported too. It stays claimed, since a handler may have it, and an acknowledgement withdraws the dead letter.

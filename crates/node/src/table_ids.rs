@@ -39,6 +39,7 @@ zoweave_runtime::define_table_ids! {
     INBOX_USED_QUEUES = 89,
     INBOX_SUPERSEDED_COPIES = 150,
     INBOX_SUPERSEDED_EXPIRY = 151,
+    INBOX_REPORTED_CLAIMS = 152,
     TASKS = 90,
     OPEN_TASKS = 91,
     TASK_EXPIRY = 92,

@@ -39,6 +39,8 @@ pub(super) enum Scenario {
     CommandsDuringFailover,
     /// Cancellations, rejections, blocked senders and exhausted attempts.
     Refusals,
+    /// Senders that are restored while a hub or an inbox holds their mail.
+    HeldMail,
 }
 
 macro_rules! list_actions {
@@ -48,7 +50,7 @@ macro_rules! list_actions {
 }
 
 impl Scenario {
-    const ALL: [Self; 7] = [
+    const ALL: [Self; 8] = [
         Self::ReusedKeys,
         Self::OldBackups,
         Self::OfflineSenders,
@@ -56,6 +58,7 @@ impl Scenario {
         Self::DisjointGroups,
         Self::CommandsDuringFailover,
         Self::Refusals,
+        Self::HeldMail,
     ];
 
     pub fn from_seed(seed: u64) -> Option<Self> {
@@ -98,6 +101,11 @@ impl Scenario {
                 exhaust_attempts 50, open_task 40, update_task 40, stop_node 60, restore_node 50,
                 stop_hub 30, stall_consumer 40, rotate_routinely 30, cut_links 30
             ),
+            Self::HeldMail => list_actions!(
+                restore_sender_of_held_mail 100, wait_for_resealing 100, send_message 60, cancel_message 30,
+                open_task 40, update_task 40, rotate_routinely 50, rotate_in_emergency 15, stop_node 60,
+                undo_restore 30, restore_node 30, move_agent 20, force_failover 30, exhaust_attempts 20
+            ),
         }
     }
 
@@ -108,7 +116,7 @@ impl Scenario {
             Self::LongLifetimes => overrides.message_ttl = Some(SHORT_TTL),
             Self::DisjointGroups => assign_disjoint_groups(options),
             Self::CommandsDuringFailover => options.hub_count = options.hub_count.max(4),
-            Self::ReusedKeys | Self::Refusals => {}
+            Self::ReusedKeys | Self::Refusals | Self::HeldMail => {}
         }
         options.settings = Settings::new(overrides).expect("the overrides are within their limits");
     }
@@ -216,6 +224,33 @@ impl Driver {
         let kind = self.choose_item(&[StopKind::Graceful, StopKind::Kill]);
         self.simulation.request_stop(host, kind);
         self.repairs.push((u32::MAX, Repair::Start(host)));
+    }
+
+    /// Restores a sender to between two of its messages, which their recipient does not take.
+    fn restore_sender_of_held_mail(&mut self) {
+        let agents = self.choose_pair();
+        let (sender_node, node) = (Host::Node(agents[0].node), agents[1].node);
+        if self.rng.random() {
+            self.simulation.set_consumer_mode(node, ConsumerMode::Idle);
+            self.schedule_repair(1, Repair::ResumeConsumer(node));
+        } else {
+            self.stop_host(Host::Node(node));
+        }
+        let [backup, _] = [(); 2].map(|()| {
+            let request = SendRequest::new(agents[1].address.clone(), self.format_payload());
+            self.send_request(agents.clone(), MessageRequest::Send(request));
+            self.run_for_hops(40);
+            self.simulation.take_backup(sender_node)
+        });
+        self.restore_host(sender_node, &backup);
+    }
+
+    /// Waits about as long as a recipient does for new copies.
+    fn wait_for_resealing(&mut self) {
+        let duration = Duration::from_millis(self.rng.random_range(5000..25_000));
+        if self.simulation.now().duration_since(Default::default()) < MAX_WAIT_END / 4 {
+            self.simulation.run_for(duration);
+        }
     }
 
     /// Kills the hub that serves a node, and waits until its backup can have taken over.

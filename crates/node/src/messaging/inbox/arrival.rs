@@ -298,9 +298,7 @@ impl Recorder<'_> {
         if link.sender_sequence_number < message.link.sender_sequence_number {
             return None;
         }
-        if message.is_stranded() {
-            self.backlog.await_copy(services, key, &mut message);
-        }
+        self.backlog.withdraw_report(services, key, &mut message);
         message.send.merge_send(accepted.content.send);
         let has_had_effect = message.is_claimed() || message.task_context.is_some();
         let reason = if self.backlog.is_abandoned(key, &message) {

@@ -12,6 +12,7 @@ use zoweave_client::types::limits::TARGET_RESPONSE_BYTES;
 use zoweave_client::types::{
     ApiError, BatchResults, DeadLetter, DeliveryKey, ErrorCode, EventData, ListQuery, Page,
 };
+use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::{AgentId, FailureReason, Instant, SendId};
 use zoweave_runtime::Store;
@@ -22,8 +23,8 @@ use super::dispatch::build_received_message;
 use super::sender_checks::{SenderStatus, check_sender};
 use super::superseded_copies::list_superseded_copies;
 use super::tables::{
-    DEAD_LETTER_EXPIRY, DEAD_LETTERS, DeadLetterKey, InboxKey, InboxMessage, State, StoredBody,
-    StoredDeadLetter, UNCHECKED_RETRIES, UNFINISHED, delete_body, read_body,
+    DEAD_LETTER_EXPIRY, DEAD_LETTERS, DeadLetterKey, InboxKey, InboxMessage, REPORTED_CLAIMS,
+    State, StoredBody, StoredDeadLetter, UNCHECKED_RETRIES, UNFINISHED, delete_body, read_body,
 };
 use crate::messaging::expiry::ExpiryIndex;
 use crate::messaging::services::Services;
@@ -33,12 +34,16 @@ pub(super) const RETENTION: Duration = Duration::from_hours(30 * 24);
 
 pub(super) struct DeadLetters {
     expiry: ExpiryIndex<DeadLetterKey>,
+    /// The rows of [`REPORTED_CLAIMS`].
+    reported_claims: HashSet<InboxKey>,
 }
 
 impl DeadLetters {
     pub fn load(store: &Store) -> Self {
         let min_key = (InboxKey::first_of(AgentId::MIN), SendId::MIN);
-        Self { expiry: ExpiryIndex::load(store, &DEAD_LETTER_EXPIRY, min_key) }
+        let reported_claims =
+            store.scan(&REPORTED_CLAIMS, .., usize::MAX).into_iter().map(|(key, ())| key).collect();
+        Self { expiry: ExpiryIndex::load(store, &DEAD_LETTER_EXPIRY, min_key), reported_claims }
     }
 
     /// Takes over the body of `message`, which has no other row.
@@ -104,6 +109,37 @@ impl DeadLetters {
             );
         }
         true
+    }
+
+    /// As [`Self::report_if_lost`], for a withheld claim. Its consumer may not have it, and will never get it.
+    /// Returns whether it is newly reported.
+    pub fn report_claim(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        message: &InboxMessage,
+    ) -> bool {
+        let is_new =
+            !self.reported_claims.contains(&key) && self.report_if_lost(services, key, message);
+        if is_new {
+            self.reported_claims.insert(key);
+            services.store_mut().put(&REPORTED_CLAIMS, &key, &());
+        }
+        is_new
+    }
+
+    /// Returns whether the unfinished `message` is reported. The caller finishes or replaces it.
+    pub fn take_report(
+        &mut self,
+        store: &mut Store,
+        key: InboxKey,
+        message: &InboxMessage,
+    ) -> bool {
+        let is_reported_claim = self.reported_claims.swap_remove(&key);
+        if is_reported_claim {
+            store.delete(&REPORTED_CLAIMS, &key);
+        }
+        is_reported_claim || message.is_reported()
     }
 
     pub fn prune_expired(&mut self, services: &mut Services) {

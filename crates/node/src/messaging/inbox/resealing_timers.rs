@@ -188,7 +188,6 @@ impl Scan {
         let ends_at_claim =
             message.is_task_update() && message.task_context.is_some() && is_duplicitous;
         if (message.copy.sender_tip == peer.tip && !is_duplicitous)
-            || message.is_claimed()
             || message.is_reported()
             || message.dead_letter_reason.is_some()
             || ends_at_claim
@@ -196,6 +195,12 @@ impl Scan {
             return;
         }
         services.context.io.budget.charge(JOB, Cost::of_rows(8));
+        if message.is_claimed() {
+            let is_reported = backlog.consumers.is_withheld(&message)
+                && backlog.dead_letters.report_claim(services, key, &message);
+            self.reported_count += usize::from(is_reported);
+            return;
+        }
         if let Some(reason) = backlog.find_failure_reason(services, key, &message) {
             return backlog.fail_message(services, key, message, reason);
         }

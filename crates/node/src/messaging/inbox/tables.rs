@@ -42,6 +42,9 @@ pub(super) const SUPERSEDED_COPIES: Table<SupersededKey, InboxMessage> =
     Table::new(table_ids::INBOX_SUPERSEDED_COPIES);
 pub(super) const SUPERSEDED_EXPIRY: Table<(Timestamp, SupersededKey), ()> =
     Table::new(table_ids::INBOX_SUPERSEDED_EXPIRY);
+/// The unfinished messages that got an unverified dead letter while they were claimed.
+pub(super) const REPORTED_CLAIMS: Table<InboxKey, ()> =
+    Table::new(table_ids::INBOX_REPORTED_CLAIMS);
 /// The body numbers of the dead letters that were retried with `skip_sender_check`.
 pub(super) const UNCHECKED_RETRIES: Table<u64, ()> = Table::new(table_ids::UNCHECKED_RETRIES);
 /// An agent's messages below this body number are dead letters, which a sweep has yet to move.

@@ -1,11 +1,12 @@
 //! Mail that a hub or its recipient holds when its sender is restored is delivered, or becomes a dead letter.
 
-use zoweave_client::types::{AgentState, EventData, QueueInfo, RotateRequest};
+use zoweave_client::types::{AgentState, EventData, QueueInfo, RotateRequest, Settlement};
 use zoweave_protocol::content::MessageBody;
 use zoweave_protocol::mutation::{Rule, assert_rule_is_needed};
 use zoweave_runtime::{Table, TableId};
 use zoweave_sim::{Backup, ConsumerMode, StopKind};
 
+use super::consumers::{create_consumer, poll_inbox, settle_message};
 use super::send_identity::restore_node;
 use super::*;
 
@@ -213,6 +214,35 @@ fn late_copy_withdraws_its_dead_letter_and_is_delivered() {
         assert_eq!(list_unverified_payloads(&mut simulation), ["lost"]);
         assert_eq!(count_stored_bodies(&mut simulation), 1);
     }
+}
+
+#[test]
+fn withheld_claim_is_a_dead_letter_until_it_is_acknowledged() {
+    let (mut simulation, alice, bob) = start_holding(Holder::Inbox);
+    let backup = simulation.take_backup(ALICE_NODE);
+    simulation.send_message(&alice, &bob, "claimed");
+    simulation.run_for(SETTLE_TIME);
+    let consumer = &mut create_consumer("slow", 1);
+    consumer.lease_ms = 300_000;
+    let received = poll_inbox(&mut simulation, consumer).remove(0);
+    restore_node(&mut simulation, &alice, &backup);
+    simulation.run_for(REPORT_TIME);
+    assert_eq!(list_dead_letters(&mut simulation, 1), []);
+
+    for _ in 0..2 {
+        simulation.restart_host(BOB_NODE, StopKind::Kill);
+        simulation.wait_for_state(&bob, AgentState::Attached);
+        assert_eq!(poll_inbox(&mut simulation, consumer), []);
+        simulation.run_for(REPORT_TIME);
+        assert_eq!(list_unverified_payloads(&mut simulation), ["claimed"]);
+    }
+    settle_message(&mut simulation, consumer, Settlement::Acknowledge, &received);
+
+    assert_eq!(list_dead_letters(&mut simulation, 1), []);
+    assert_eq!(
+        (count_dead_letter_events(&simulation), count_stored_bodies(&mut simulation)),
+        (1, 0)
+    );
 }
 
 #[test]

@@ -154,16 +154,27 @@ impl Backlog {
         position
     }
 
-    /// Also withdraws the unverified dead letter of a stranded message.
+    /// Undoes [`Self::strand_message`] and any unverified dead letter, since a new copy has arrived.
+    pub fn withdraw_report(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        message: &mut InboxMessage,
+    ) {
+        if self.dead_letters.take_report(services.store_mut(), key, message) {
+            withdraw_dead_letter(services.store_mut(), key, message);
+        }
+        if message.is_stranded() {
+            self.await_copy(services, key, message);
+        }
+    }
+
     pub fn await_copy(
         &mut self,
         services: &mut Services,
         key: InboxKey,
         message: &mut InboxMessage,
     ) {
-        if message.is_reported() {
-            withdraw_dead_letter(services.store_mut(), key, message);
-        }
         self.resealing_timers.restart_timer(key.sender, services.now().monotonic);
         self.set_state(services.store_mut(), key, message, State::AwaitingCopy);
     }

@@ -8,7 +8,7 @@ use zoweave_protocol::{AgentId, Failure, FailureReason};
 
 use super::{Backlog, build_finished_account};
 use crate::messaging::inbox::claim_markers::{find_lost_failure, is_still_released};
-use crate::messaging::inbox::dead_letters::{has_dead_letter, may_be_lost};
+use crate::messaging::inbox::dead_letters::{has_dead_letter, may_be_lost, withdraw_dead_letter};
 use crate::messaging::inbox::logged_claims::may_have_lost_claim;
 use crate::messaging::inbox::receipts::queue_outcome;
 use crate::messaging::inbox::sender_checks::is_blocked;
@@ -130,6 +130,7 @@ impl Backlog {
         reason: FailureReason,
     ) {
         let failure = Failure { reason, may_have_been_processed: true };
+        self.dead_letters.take_report(services.store_mut(), key, &message);
         self.record_outcome(services, key, &mut message, Err(failure));
         self.dead_letters.add_message(services, key, message, reason);
     }
@@ -142,7 +143,11 @@ impl Backlog {
         mut message: InboxMessage,
         result: Result<(), Failure>,
     ) {
-        let keeps_body = message.is_reported() && has_dead_letter(services.store(), key, &message);
+        let is_reported = self.dead_letters.take_report(services.store_mut(), key, &message);
+        if is_reported && result.is_ok() {
+            withdraw_dead_letter(services.store_mut(), key, &message);
+        }
+        let keeps_body = is_reported && has_dead_letter(services.store(), key, &message);
         self.record_outcome(services, key, &mut message, result);
         if !keeps_body {
             self.task_results.release_body(services, key, message);

@@ -13,7 +13,7 @@ use zoweave_runtime::{RequestId, Timers};
 use super::claim_ahead::extend_limit;
 use super::lease_clock::LeaseClock;
 use super::settle::CONFIRMATION_TIMEOUT;
-use crate::messaging::inbox::tables::{InboxKey, InboxMessage, Lease, TaskStream};
+use crate::messaging::inbox::tables::{InboxKey, InboxMessage, Lease, State, TaskStream};
 
 /// One for each agent of a very large node.
 const MAX_CONSUMER_COUNT: usize = 131_072;
@@ -308,6 +308,13 @@ impl Consumers {
         let offers = self.get(name).into_iter().flat_map(|consumer| consumer.offers.values());
         let keys = offers.filter(|offer| offer.unseen_version.is_some()).map(|offer| offer.key);
         keys.filter(|key| agent.is_none_or(|agent| agent == key.agent)).collect()
+    }
+
+    /// Whether `message` is a claim whose offer is withheld because of its sender.
+    pub fn is_withheld(&self, message: &InboxMessage) -> bool {
+        let State::Claimed { consumer, .. } = &message.state else { return false };
+        (self.get(consumer).zip(message.position))
+            .is_some_and(|(consumer, position)| consumer.withheld_offers.contains_key(&position))
     }
 
     /// Lets the claim at `position` share the slot of its task's request.

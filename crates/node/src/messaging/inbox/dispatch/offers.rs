@@ -212,9 +212,10 @@ impl Dispatcher {
         });
         let mut has_freed_slot = false;
         for (position, agent) in withheld_offers {
-            if offers.contains_key(&position)
+            if let Some(offer) = offers.get(&position)
                 && consumer.withheld_offers.insert(position, agent).is_none()
             {
+                backlog.resealing_timers.restart_timer(offer.key.sender, now);
                 consumer.add_candidate(agent);
                 has_freed_slot = true;
             }
