@@ -63,7 +63,7 @@ class Scheduler:
     def start_stage(self, stage: Stage) -> None:
         print(f"[{self.get_time_s():4.0f} s] {stage.name} starts", flush=True)
         output = tempfile.TemporaryFile()  # noqa: SIM115 (wait_for_stage closes it)
-        arguments = ["nice", "-n19" if stage.is_cpu_bound else "-n0", "bash", "-c", stage.command]
+        arguments = ["nice", f"-n{stage.niceness}", "bash", "-c", stage.command]
         redirections = [(os.POSIX_SPAWN_DUP2, output.fileno(), target) for target in (1, 2)]
         process_id = os.posix_spawnp("nice", arguments, os.environ, file_actions=redirections)
         self.running[process_id] = RunningStage(stage, output, self.get_time_s())

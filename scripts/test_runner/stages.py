@@ -17,6 +17,8 @@ CARGO_TEST = (
 )
 # These integration tests run on virtual time or without I/O, so a delay cannot fail them.
 CPU_BOUND_TEST_TARGETS = {"conformance", "random", "scripted", "wire_format"}
+# Such a stage uses only the cores that the timing-sensitive ones leave idle.
+CPU_BOUND_NICENESS = 19
 
 
 @dataclass(frozen=True)
@@ -26,8 +28,7 @@ class Stage:
     dependencies: tuple[str, ...] = ("setup", "build")
     # The stage starts once this many cores are unreserved, or no other stage runs.
     reserved_core_count: int = 1
-    # Such a stage has the lowest priority, so that it uses only the cores that others leave idle.
-    is_cpu_bound: bool = False
+    niceness: int = 0
 
 
 def list_tested_targets(kind: str) -> list[str]:
@@ -44,7 +45,7 @@ def list_rust_stages(thread_count: int) -> list[Stage]:
     for name in list_tested_targets("test"):
         command = f"{CARGO_TEST} --test {name}"
         if name in CPU_BOUND_TEST_TARGETS:
-            stages.append(Stage(f"rust-{name}", command, is_cpu_bound=True))
+            stages.append(Stage(f"rust-{name}", command, niceness=CPU_BOUND_NICENESS))
         else:
             command += f" -- --test-threads {thread_count}"
             stages.append(Stage(f"rust-{name}", command, reserved_core_count=4))
@@ -55,7 +56,7 @@ def list_rust_stages(thread_count: int) -> list[Stage]:
     return [
         *stages,
         Stage("rust-unit", unit_command, reserved_core_count=2),
-        Stage("rust-doc", f"{CARGO_TEST} --doc", is_cpu_bound=True),
+        Stage("rust-doc", f"{CARGO_TEST} --doc", niceness=CPU_BOUND_NICENESS),
     ]
 
 
@@ -64,7 +65,8 @@ def list_stages(core_count: int) -> list[Stage]:
     return [
         Stage("build", "cargo build --workspace --bins --examples --tests --locked", ()),
         Stage("setup", "scripts/setup", ()),
-        Stage("releases", "scripts/build-releases", ()),
+        # The regression tests wait for it, so it precedes the other CPU-bound stages.
+        Stage("releases", "scripts/build-releases", (), niceness=CPU_BOUND_NICENESS // 2),
         Stage("audit", "scripts/test-audit", reserved_core_count=3),
         Stage(
             "regressions",
