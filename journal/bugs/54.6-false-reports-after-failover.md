@@ -27,6 +27,7 @@ An independent model that used the console in a browser.
 
 1. A login carries both values, and only the limits use the account.
 2. The home hub also raises the alert for a rotation that extends a log it knows and lacks its receipt. The receipt alone was tried first, but an emptied hub then repeated old alerts.
+   So did a hub that was restored from a backup, which the audit reported as a false alert. The hub now waits for its rollback check, and raises none if it was restored.
 3. The remaining copy takes the earlier time.
 4. The primary answers for the agent's group, and the page says that more mail may wait at the home hub.
 5. A new page scrolls to the top, and narrow rows wrap.
@@ -37,5 +38,5 @@ All of `crates/sim/tests/scripted/inspection.rs`. In `tests/monitoring/test_cons
 
 ## Cost
 
-While the home hub is down, the acting primary knows only the age of the resent copies. A hub that is restored from a backup can repeat the alert for a restore after that backup.
+While the home hub is down, the acting primary knows only the age of the resent copies. If the home hub is restored too, only the acting primary has the alert.
 An attachment of 0.3 keeps its false invitation until the agent rotates, since records are signed.

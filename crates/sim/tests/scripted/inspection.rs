@@ -102,6 +102,29 @@ fn restore_of_a_node_during_a_failover_alerts_its_home_hub_once() {
 }
 
 #[test]
+fn restored_hub_does_not_report_an_earlier_restore_of_a_node_as_new() {
+    let (mut simulation, alice, bob) = start_pair(1);
+    // Their rotations reach the restored hub in one step.
+    let agents = [alice, simulation.create_agent(0, "carol"), simulation.create_agent(0, "dave")];
+    let (hub_backup, node_backup) =
+        (simulation.take_backup(HOME_HUB), simulation.take_backup(NODE));
+    for agent in &agents {
+        let message = simulation.send_message(&bob, agent, "after the backup");
+        simulation.assert_delivered(message);
+    }
+    stop_home_hub(&mut simulation, StopKind::Kill);
+    simulation.restore_host(NODE, &node_backup);
+    simulation.run_for(FAILOVER_TIME);
+    start_home_hub(&mut simulation);
+    assert_eq!(list_restore_alerts(&mut simulation, 0).len(), 1);
+
+    simulation.restore_host(HOME_HUB, &hub_backup);
+    simulation.run_for(FAILOVER_TIME);
+
+    assert_eq!(list_restore_alerts(&mut simulation, 0), []);
+}
+
+#[test]
 fn acting_primary_shows_the_agents_that_it_serves_as_active() {
     let (mut simulation, alice, _) = start_pair(1);
     stop_home_hub(&mut simulation, StopKind::Kill);
