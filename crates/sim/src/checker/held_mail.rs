@@ -95,8 +95,8 @@ impl Simulation {
     ) -> bool {
         let message @ &Message { sender, id, creation_index, .. } =
             model.messages.get_message(index);
-        let (mut node_copy, mut hub_copy, mut taken_copy, mut has_hub_fault) =
-            (None, None, None, false);
+        let (mut node_copy, mut hub_copy, mut has_hub_fault) = (None, None, false);
+        let mut taken_copies = Vec::new();
         let node = Host::Node(model.list_nodes(recipient)[0]);
         let is_copy =
             |header: &EnvelopeHeader| (header.sender, header.message_id) == (sender.id, id);
@@ -128,8 +128,8 @@ impl Simulation {
                 }
                 // The hub deletes its copy, whichever copy of the recipient's node has taken it.
                 Observation::CopyAccepted { host, header } if is_copy(&header) => {
-                    (node_copy, taken_copy) =
-                        ((host == node).then_some(header).or(node_copy), Some(header))
+                    node_copy = (host == node).then_some(header).or(node_copy);
+                    taken_copies.push(header);
                 }
                 Observation::Restored { host, .. } if host == node => node_copy = None,
                 Observation::Restored { host: Host::Hub(_), .. }
@@ -140,7 +140,14 @@ impl Simulation {
                 _ => {}
             }
         }
-        let Some(header) = node_copy.or(hub_copy.filter(|copy| taken_copy != Some(*copy))) else {
+        // A hub's answer can follow the node's, and a later copy replaces an earlier one.
+        let is_at_hub = |copy: &EnvelopeHeader| {
+            taken_copies.iter().all(|taken| {
+                (taken.sender_tip.sequence_number, taken.encryption_sequence_number)
+                    < (copy.sender_tip.sequence_number, copy.encryption_sequence_number)
+            })
+        };
+        let Some(header) = node_copy.or(hub_copy.filter(is_at_hub)) else {
             return true;
         };
         let has_emergency = key_events.iter().any(|event| {
