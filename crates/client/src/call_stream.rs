@@ -19,9 +19,11 @@ use crate::stream_frame::{
     CANCEL_LABEL, MAX_FRAME_BODY_BYTES, MAX_OPEN_CALL_COUNT, PART_LABEL, StreamFrame,
 };
 
-const STREAMED_PATHS: [&str; 5] = [
+const STREAMED_PATHS: [&str; 7] = [
     "/v1/inbox",
     "/v1/inbox/acknowledge",
+    "/v1/transcripts",
+    "/v1/transcripts/acknowledge",
     "/v1/events",
     "/v1/batch/messages",
     "/v1/batch/submissions",

@@ -284,8 +284,35 @@ impl Client {
         id: TaskId,
         consumer: &Name,
     ) -> Result<TaskDetails> {
-        let request = TaskOwnerRequest { consumer: consumer.clone() };
+        let request = TaskOwnerRequest { consumer: Some(consumer.clone()), request_send_id: None };
         self.post(&format!("/v1/agents/{agent}/tasks/{id}/owner"), &request, 0).await
+    }
+
+    /// Gives the task's messages to the readers of its transcript.
+    pub async fn take_over_task(
+        &self,
+        agent: &Name,
+        id: TaskId,
+        request_send_id: Option<SendId>,
+    ) -> Result<TaskDetails> {
+        let path = format!("/v1/agents/{agent}/tasks/{id}/owner");
+        self.post(&path, &TaskOwnerRequest { consumer: None, request_send_id }, 0).await
+    }
+
+    pub async fn poll_transcripts(&self, poll: &TranscriptPoll) -> Result<Vec<ReadResult>> {
+        let TranscriptPollResponse { results } =
+            self.post("/v1/transcripts", poll, poll.wait_ms).await?;
+        Ok(results)
+    }
+
+    /// Acknowledges the entries below each cursor's `index`. Returns each task's acknowledged index.
+    pub async fn acknowledge_entries(
+        &self,
+        items: Vec<TranscriptCursor>,
+    ) -> Result<BatchResults<u64>> {
+        let Batch::<ItemResult<u64>> { items } =
+            self.post("/v1/transcripts/acknowledge", &Batch { items }, 0).await?;
+        Ok(items.into_iter().map(Into::into).collect())
     }
 
     pub async fn list_tasks(&self, agent: Option<&Name>) -> Result<Vec<TaskInfo>> {

@@ -126,6 +126,14 @@ impl KeyMemory {
 impl Consumer {
     /// Starts polling under a new consumer id.
     pub fn start(client: Client, options: ConsumerOptions) -> Self {
+        Self::start_with(client, options, false)
+    }
+
+    pub(crate) fn start_with(
+        client: Client,
+        options: ConsumerOptions,
+        use_transcripts: bool,
+    ) -> Self {
         let ConsumerOptions {
             agents,
             queue,
@@ -150,6 +158,7 @@ impl Consumer {
             max_attempts,
             redeliver_delay_ms: to_milliseconds(redeliver_delay),
             own_tasks,
+            use_transcripts,
             close: false,
         };
         let renewals = start_renewals(&client, request.consumer.clone(), lease);

@@ -82,6 +82,8 @@ define_union! {
         DeadLettersChanged(BatchResults<DeliveryKey>),
         TasksChanged(BatchResults<TaskChange>),
         Task(Box<TaskDetails>),
+        TranscriptPages(TranscriptPollResponse),
+        EntriesAcknowledged(BatchResults<u64>),
         TaskPage(Page<TaskInfo>),
         Contact(Contact),
         ContactPage(Page<Contact>),
@@ -198,9 +200,13 @@ pub enum TasksCommand {
     /// even if the task has ended since.
     Update(Vec<TaskUpdate>),
     /// [`Reply::Task`], once the task has ended or after `wait`.
-    Get { agent: Name, task: TaskId, wait: Duration },
-    /// [`Reply::Task`], once `consumer` durably owns the task.
-    SetOwner { agent: Name, task: TaskId, consumer: Name },
+    Get { agent: Name, task: TaskId, request_send_id: Option<SendId>, wait: Duration },
+    /// [`Reply::Task`], once the new owner is durable.
+    SetOwner { agent: Name, task: TaskId, owner: TaskOwnerRequest },
+    /// [`Reply::TranscriptPages`], once a read has a page or after `wait_ms`.
+    PollTranscripts(TranscriptPoll),
+    /// [`Reply::EntriesAcknowledged`], with each task's acknowledged index once that is durable.
+    AcknowledgeEntries(Vec<TranscriptCursor>),
     /// [`Reply::TaskPage`].
     List(ListQuery),
 }

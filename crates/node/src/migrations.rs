@@ -3,7 +3,9 @@
 use zoweave_runtime::federation::{ADD_HUB_AREAS, ADD_HUB_LOCATIONS};
 use zoweave_runtime::store::Migration;
 
-use crate::messaging::{inbox_migrations, outbox_migrations, task_migrations};
+use crate::messaging::{
+    inbox_migrations, outbox_migrations, task_migrations, transcript_migrations,
+};
 
 /// In the order in which they run. Each is defined beside the table that it rewrites.
 pub const MIGRATIONS: &[Migration] = &[
@@ -28,4 +30,8 @@ pub const MIGRATIONS: &[Migration] = &[
     inbox_migrations::COPY_PRUNED_UNTIL,
     crate::contacts::MARK_INHERITED_LIST,
     crate::contacts::REQUEST_TOKEN_INVENTORY,
+    transcript_migrations::CREATE_TRANSCRIPTS,
+    transcript_migrations::SORT_UNREAD_UPDATES,
+    transcript_migrations::APPEND_UNREAD_UPDATES,
+    transcript_migrations::APPEND_READ_RESULTS,
 ];

@@ -109,10 +109,21 @@ enum Metadata {
 pub enum TaskPart {
     /// Opens the task [`TaskId::from_request`], with the recipient as its worker.
     Request { deadline: Timestamp, requester_sequence_number: u32, worker_sequence_number: u32 },
-    /// Continues a task, and sets its state if `state` is present.
+    /// An update that versions 0.1 to 0.3 have sent, and stores and mailboxes can still hold.
     Update { task: TaskId, state: Option<TaskState> },
-    /// Ends a task as `failed`, with the worker's reason.
+    /// The same with the state `failed`, and the worker's reason.
     Failure { task: TaskId, reason: FailureReason },
+    /// Continues a task, and sets its state if `state` is present.
+    NumberedUpdate {
+        task: TaskId,
+        state: Option<TaskState>,
+        /// The worker's reason for the state `failed`.
+        reason: Option<FailureReason>,
+        /// The worker's attempt, from 1. A requester sends 1.
+        attempt: u32,
+        /// Counts the sender's numbered updates of the task, from 0.
+        number: u64,
+    },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -280,7 +291,9 @@ impl TaskPart {
     pub fn compute_task_id(&self, sender: AgentId, message_id: MessageId) -> TaskId {
         match self {
             Self::Request { .. } => TaskId::from_request(sender, message_id),
-            Self::Update { task, .. } | Self::Failure { task, .. } => *task,
+            Self::Update { task, .. }
+            | Self::Failure { task, .. }
+            | Self::NumberedUpdate { task, .. } => *task,
         }
     }
 
@@ -293,16 +306,29 @@ impl TaskPart {
     pub fn state(&self) -> Option<TaskState> {
         match self {
             Self::Request { .. } => Some(TaskState::Submitted),
-            Self::Update { state, .. } => *state,
+            Self::Update { state, .. } | Self::NumberedUpdate { state, .. } => *state,
             Self::Failure { .. } => Some(TaskState::Failed),
         }
     }
 
     /// Returns the worker's reason if the message fails its task. A worker cannot give a node's.
     pub fn failure_reason(&self) -> Option<FailureReason> {
+        let reason = match *self {
+            Self::Failure { reason, .. } | Self::NumberedUpdate { reason: Some(reason), .. }
+                if reason.is_set_by_worker() =>
+            {
+                reason
+            }
+            _ => FailureReason::HandlerError,
+        };
+        (self.state() == Some(TaskState::Failed)).then_some(reason)
+    }
+
+    /// Returns the sender's attempt, unless the message is a request or from before version 0.4.
+    pub fn attempt(&self) -> Option<u32> {
         match *self {
-            Self::Failure { reason, .. } if reason.is_set_by_worker() => Some(reason),
-            _ => (self.state() == Some(TaskState::Failed)).then_some(FailureReason::HandlerError),
+            Self::NumberedUpdate { attempt, .. } => Some(attempt),
+            _ => None,
         }
     }
 

@@ -88,6 +88,11 @@ impl TaskState {
     pub fn is_terminal(self) -> bool {
         matches!(self, Self::Completed | Self::Failed | Self::Canceled | Self::Rejected)
     }
+
+    /// Whether the worker awaits an answer.
+    pub fn is_question(self) -> bool {
+        matches!(self, Self::InputRequired | Self::AuthRequired)
+    }
 }
 
 /// Implements `Display` for enums of unit variants, with the variants' names in JSON.

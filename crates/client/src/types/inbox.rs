@@ -76,6 +76,10 @@ pub struct PollRequest {
     /// will not poll again sets this to false, so that the task's messages need not await its lease.
     #[serde(default = "get_default_own_tasks")]
     pub own_tasks: bool,
+    /// The handler of each task whose request this poll claims reads its input from the task's
+    /// transcript, so no consumer is offered that input.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub use_transcripts: bool,
     /// Releases all the consumer's claims and tasks, and returns no messages. The consumer must have
     /// settled each message that a handler has seen.
     #[serde(default, skip_serializing_if = "is_default")]
@@ -97,6 +101,7 @@ impl PollRequest {
             max_attempts: DEFAULT_MAX_ATTEMPTS,
             redeliver_delay_ms: DEFAULT_REDELIVER_DELAY_MS,
             own_tasks: get_default_own_tasks(),
+            use_transcripts: false,
             close: false,
         }
     }
@@ -160,11 +165,20 @@ pub struct ReceivedMessage {
     pub late_reply_to: Option<MessageId>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub task: Option<TaskContext>,
+    /// For a task's message, the `send_id` of the task's request.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub request_send_id: Option<SendId>,
+    /// For a worker's update, the attempt that sent it. A later attempt may repeat earlier output.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub worker_attempt: Option<u32>,
+    /// The message's index in its task's transcript. Absent in a poll's response.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub index: Option<u64>,
     /// A handler may have run for this message: a consumer with `redeliver` died with it, or an
     /// operator retried it from the dead letters.
     #[serde(default, skip_serializing_if = "is_default")]
     pub redelivered: bool,
-    /// 1, plus the number of such earlier runs.
+    /// 1, plus the number of such earlier runs. In a transcript, the worker's attempt.
     pub attempt: u32,
     /// How often the message's task has returned to this consumer from another one. It is part of the
     /// key: the consumer must stop the task's earlier handler, and start a new one.

@@ -18,6 +18,7 @@ pub mod limits;
 mod message;
 mod submission;
 mod task;
+mod transcript;
 
 pub use address::*;
 pub use agent::*;
@@ -32,6 +33,7 @@ pub use inbox::*;
 pub use message::*;
 pub use submission::*;
 pub use task::*;
+pub use transcript::*;
 pub use zoweave_types::{
     AgentId, Alert, AlertKind, Digest, Failure, FailureReason, Headers, HubId, MessageId, Name,
     Payload, PayloadFormat, ProcessId, SendId, TaskId, TaskState, Timestamp, Tip,

@@ -1,13 +1,13 @@
 //! Tasks: ordered exchanges of messages between a requester and a worker.
 //!
-//! Each change of a task is a message, which the peer receives and acknowledges through its inbox.
+//! Each change of a task is a message, which the peer reads from its transcript or its inbox.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{
-    Address, AgentId, FailureReason, Headers, MessageId, Name, Outcome, Payload, ReceivedMessage,
-    SendId, TaskId, TaskState, Timestamp, is_default,
+    Address, AgentId, FailureReason, Headers, IndexRange, MessageId, Name, Outcome, Payload,
+    ReceivedMessage, SendId, TaskId, TaskState, Timestamp, is_default,
 };
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -34,6 +34,9 @@ pub struct OpenTaskRequest {
     /// The requester's queue for all of the worker's messages. By default, the unnamed queue.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reply_queue: Option<Name>,
+    /// The requester reads the worker's messages from the transcript, so no consumer is offered them.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub use_transcript: bool,
 }
 
 impl OpenTaskRequest {
@@ -47,6 +50,7 @@ impl OpenTaskRequest {
             retry: false,
             queue: None,
             reply_queue: None,
+            use_transcript: false,
         }
     }
 }
@@ -80,6 +84,11 @@ pub struct UpdateTaskRequest {
     /// The update follows an answer and answers no question, so `reply_to` has no default.
     #[serde(skip_serializing_if = "is_default")]
     pub is_follow_up: bool,
+    /// The entries of the transcript that the caller has read since its previous update. The default
+    /// of a requester's `reply_to` is then the last question among them, if there is one. A worker's
+    /// update acknowledges them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub read_range: Option<IndexRange>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub idempotency_key: Option<String>,
     /// Must be true if an earlier call with this `idempotency_key` may have reached the node.
@@ -145,20 +154,31 @@ pub struct TaskDetails {
     /// At the requester, the unanswered message that set `input_required` or `auth_required`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub question: Option<ReceivedMessage>,
-    /// How many of the peer's updates have arrived and are not yet claimed.
+    /// How many of the peer's updates have arrived and are neither claimed nor acknowledged.
     pub unread_count: usize,
     /// How many of the peer's updates are claimed and not yet settled.
     pub claimed_count: usize,
     /// Whether a consumer owns this side of the task.
     pub has_owner: bool,
+    /// The length of the transcript.
+    #[serde(default)]
+    pub entry_count: u64,
+    /// The index of the transcript's first unacknowledged entry.
+    #[serde(default)]
+    pub read_index: u64,
 }
 
 /// Makes a consumer the owner of a task. It then gets the task's unclaimed messages in its polls,
 /// whichever queue it reads, and those that other consumers with `redeliver` have claimed.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct TaskOwnerRequest {
-    pub consumer: Name,
+    /// Without one, the readers of the task's transcript get its messages.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub consumer: Option<Name>,
+    /// Selects among the tasks that share an id. By default, the node's present one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub request_send_id: Option<SendId>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]

@@ -1015,7 +1015,9 @@ fn needs_verified_token(command: &Command) -> bool {
         Command::Tasks(TasksCommand::Submit(batch)) => {
             batch.items.iter().any(|item| matches!(item, Submission::TaskUpdate { .. }))
         }
-        Command::Tasks(command) => !matches!(command, TasksCommand::Open(_)),
+        Command::Tasks(command) => {
+            !matches!(command, TasksCommand::Open(_) | TasksCommand::AcknowledgeEntries(_))
+        }
         Command::Events(_) | Command::WithToken(_) => true,
         Command::Pins(_) | Command::Monitoring(_) => false,
     }
@@ -1025,7 +1027,7 @@ fn needs_verified_token(command: &Command) -> bool {
 /// and their outcomes depend on these commands.
 fn supports_restriction(command: &Command) -> bool {
     match command {
-        Command::Tasks(TasksCommand::Submit(_)) => true,
+        Command::Tasks(TasksCommand::Submit(_) | TasksCommand::PollTranscripts(_)) => true,
         Command::Events(EventsCommand::Poll(poll)) => {
             poll.types.contains(&EventType::Outcome) && !poll.types.contains(&EventType::Alert)
         }

@@ -29,6 +29,7 @@ use zoweave_runtime::{LinkId, RequestId};
 use self::inbox::Inbox;
 pub(crate) use self::inbox::migrations as inbox_migrations;
 pub use self::inbox::read_claims;
+pub(crate) use self::inbox::transcript_migrations;
 use self::outbox::Outbox;
 pub(crate) use self::outbox::migrations as outbox_migrations;
 use self::services::Services;
@@ -106,7 +107,7 @@ impl Messaging {
             MessagingInput::CommandCancelled(request) => {
                 pipeline.outbox.cancel_command(request);
                 pipeline.inbox.cancel_command(services, request);
-                pipeline.task_commands.cancel_command(request);
+                pipeline.task_commands.cancel_command(services, request);
             }
             MessagingInput::Event(event) => pipeline.handle_event(services, event),
         }
@@ -124,8 +125,9 @@ impl Messaging {
         let services = &mut Services { context, links, identity, pins, tasks, receipts };
         services.tasks.flush(services.context);
         receiver.flush(services, inbox, outbox, transmitter);
-        task_commands.flush(services, outbox);
+        task_commands.flush(services, outbox, inbox);
         inbox.flush(services);
+        task_commands.serve_readers(services, inbox);
         transport::transmit_receipts(services, transmitter);
         while inbox.receipt_resealing.queue_next_page(services) {
             transport::transmit_receipts(services, transmitter);

@@ -248,7 +248,8 @@ impl Simulation {
         task: TaskId,
         wait: Duration,
     ) -> Option<Box<TaskDetails>> {
-        let command = TasksCommand::Get { agent: agent.name.clone(), task, wait };
+        let command =
+            TasksCommand::Get { agent: agent.name.clone(), task, request_send_id: None, wait };
         self.call_node::<Reply>(agent.node, command).try_into().ok()
     }
 }

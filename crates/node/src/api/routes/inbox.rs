@@ -47,12 +47,11 @@ pub(super) async fn poll_inbox(
     }
     request.consumer = qualify_consumer(&caller, request.consumer);
     let response = caller.poll_inbox(request).await?;
-    let byte_count = response
-        .messages
-        .iter()
-        .map(|message| MESSAGE_METADATA_BYTES + message.payload.bytes.len())
-        .sum();
-    Ok(convert_body(byte_count, || Json(response).into_response()).await)
+    Ok(convert_body(estimate_size(&response.messages), || Json(response).into_response()).await)
+}
+
+pub(super) fn estimate_size(messages: &[ReceivedMessage]) -> usize {
+    messages.iter().map(|message| MESSAGE_METADATA_BYTES + message.payload.bytes.len()).sum()
 }
 
 /// Acknowledges, releases or rejects claimed messages, and waits for the hub's confirmation.

@@ -12,6 +12,7 @@ mod status;
 mod stream;
 mod submissions;
 mod tasks;
+mod transcripts;
 
 use std::sync::Arc;
 
@@ -38,6 +39,7 @@ pub(super) fn build_routes() -> Routes {
         .merge(messages::build_routes())
         .merge(inbox::build_routes())
         .merge(tasks::build_routes())
+        .merge(transcripts::build_routes())
         .merge(stream::build_routes())
         .merge(submissions::build_routes())
         .merge(identities::build_routes())

@@ -19,7 +19,7 @@ use zoweave_client::types::*;
 use zoweave_protocol::collections::HashMap;
 use zoweave_runtime::http::{ConnectionPermit, IDLE_TIMEOUT};
 
-use super::{Routes, events, inbox, messages, submissions};
+use super::{Routes, events, inbox, messages, submissions, transcripts};
 use crate::api::caller::Caller;
 use crate::api::extract::{BatchItems, Path, SubmissionItems, parse_json};
 use crate::api::response::{HttpError, Json};
@@ -121,6 +121,10 @@ async fn run_call(
             inbox::settle_messages(caller, Path(Settlement::Acknowledge), Json(parse_json(body)?))
                 .await
                 .into_response()
+        }
+        "/v1/transcripts" => transcripts::poll_transcripts(caller, Json(parse_json(body)?)).await?,
+        "/v1/transcripts/acknowledge" => {
+            transcripts::acknowledge_entries(caller, BatchItems::parse(body)?).await.into_response()
         }
         "/v1/events" => events::poll_events(caller, Json(parse_json(body)?)).await.into_response(),
         "/v1/batch/messages" => {

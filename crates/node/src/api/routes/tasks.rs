@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use serde::Deserialize;
+use utoipa::IntoParams;
 use utoipa_axum::routes;
 use zoweave_client::types::*;
 
@@ -9,10 +11,20 @@ use super::Routes;
 use super::inbox::qualify_consumer;
 use crate::api::caller::Caller;
 use crate::api::extract::{
-    BatchItems, IdempotencyHeader, Path, Query, Wait, check_lifetime, check_message,
+    BatchItems, IdempotencyHeader, Path, Query, check_lifetime, check_message, check_wait,
 };
 use crate::api::response::{Json, JsonResult, build_batch_response, take_only_item};
 use crate::command::TasksCommand;
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct TaskQuery {
+    /// Selects among the tasks that share `id`. By default, the node's present one.
+    request_send_id: Option<SendId>,
+    /// How long to wait for the task's end. The response has the state at that time.
+    wait_ms: u64,
+}
 
 pub(super) fn build_routes() -> Routes {
     Routes::new()
@@ -108,35 +120,31 @@ async fn run_update(
 
 /// Returns a task, and its result or open question. With `wait_ms`, first waits until it has ended.
 #[utoipa::path(get, path = "/v1/agents/{name}/tasks/{id}",
-    params(("name" = Name, Path), ("id" = TaskId, Path), Wait),
+    params(("name" = Name, Path), ("id" = TaskId, Path), TaskQuery),
     responses((status = OK, body = TaskDetails)))]
 async fn get_task(
     caller: Caller,
     Path((agent, task)): Path<(Name, TaskId)>,
-    Query(wait): Query<Wait>,
+    Query(TaskQuery { request_send_id, wait_ms }): Query<TaskQuery>,
 ) -> JsonResult<Box<TaskDetails>> {
     caller.require_agent(&agent)?;
-    caller
-        .forward_command(TasksCommand::Get {
-            agent,
-            task,
-            wait: wait.get_duration(Duration::ZERO)?,
-        })
-        .await
+    check_wait(wait_ms)?;
+    let wait = Duration::from_millis(wait_ms);
+    caller.forward_command(TasksCommand::Get { agent, task, request_send_id, wait }).await
 }
 
-/// Routes a task's unclaimed messages to a consumer, such as that of a restarted requester.
+/// Routes a task's unclaimed messages to a consumer, or to the readers of its transcript.
 #[utoipa::path(post, path = "/v1/agents/{name}/tasks/{id}/owner",
     params(("name" = Name, Path), ("id" = TaskId, Path)),
     request_body = TaskOwnerRequest, responses((status = OK, body = TaskDetails)))]
 async fn set_task_owner(
     caller: Caller,
     Path((agent, task)): Path<(Name, TaskId)>,
-    Json(request): Json<TaskOwnerRequest>,
+    Json(mut owner): Json<TaskOwnerRequest>,
 ) -> JsonResult<Box<TaskDetails>> {
     caller.require_agent(&agent)?;
-    let consumer = qualify_consumer(&caller, request.consumer);
-    caller.forward_command(TasksCommand::SetOwner { agent, task, consumer }).await
+    owner.consumer = owner.consumer.map(|consumer| qualify_consumer(&caller, consumer));
+    caller.forward_command(TasksCommand::SetOwner { agent, task, owner }).await
 }
 
 /// Lists one agent's tasks.

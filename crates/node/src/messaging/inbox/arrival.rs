@@ -226,7 +226,11 @@ impl Recorder<'_> {
             let message = self.create_message(services, key, send, accepted);
             self.backlog.fail_message(services, key, message, FailureReason::OutcomeUnknown);
         } else if let Some(reason) = reason {
-            let may_have_been_processed = may_have_been_processed || may_be_pruned;
+            // A requester's read logs no claim, so a state that a restore erased may have had a reader.
+            let may_have_been_read = accepted.content.task.is_some_and(|part| part.is_update())
+                && recipient_sequence_number < services.get_fence(key.agent);
+            let may_have_been_processed =
+                may_have_been_processed || may_be_pruned || may_have_been_read;
             let result = Err(Failure { reason, may_have_been_processed });
             let retained_until = services.context.io.clock.compute_retention_deadline(expires_at);
             let link = build_link(&accepted.header, &accepted.content);
@@ -462,7 +466,9 @@ fn find_arrival_failure(
             (requester_sequence_number < fence).then_some(FailureReason::TaskEnded)
         }
         // The task may be unknown only because its request is not yet claimed. The claim decides.
-        TaskPart::Update { task, .. } | TaskPart::Failure { task, .. } => services
+        TaskPart::Update { task, .. }
+        | TaskPart::Failure { task, .. }
+        | TaskPart::NumberedUpdate { task, .. } => services
             .tasks
             .get_ended_task(services.store(), (key.agent, task))
             // An update from after the deadline belongs to a later task with the same id.

@@ -34,10 +34,12 @@ mod superseded_copies;
 mod sweeps;
 mod tables;
 mod task_effects;
+mod task_pages;
 mod task_results;
+pub mod transcript_migrations;
 mod unused_queues;
 
-use zoweave_client::types::{ApiError, TaskDetails};
+use zoweave_client::types::{ApiError, TaskDetails, TranscriptRead};
 use zoweave_protocol::wire::relay::{Location, Probe, Refusal, StreamId, TransferAnswer};
 use zoweave_protocol::{AgentId, EnvelopeHeader, Instant, MessageId, Name, Timestamp};
 use zoweave_runtime::{LinkId, RequestId, Store};
@@ -55,6 +57,7 @@ pub(super) use self::send_comparison::{derive_legacy_send_id, find_answered_expi
 use self::superseded_copies::SupersededCopies;
 use self::sweeps::Sweeps;
 pub(super) use self::tables::TaskStream;
+pub(super) use self::task_pages::PageStatus;
 use super::services::Services;
 use super::tasks::{Task, TaskKey};
 use super::transport::AcceptedMessage;
@@ -193,6 +196,7 @@ impl Inbox {
         backlog.requeue_delayed_messages(services);
         unused_queues::fail_requests_of_unused_queues(backlog, services);
         backlog.propagate_ordinals(services);
+        backlog.settle_transcripts(services);
         dispatcher.settlements.answer_timed_out_calls(backlog, services);
         dispatcher.serve_consumers(backlog, services);
         self.claim_collections.flush(services, self.pruner.pruned_until());
@@ -222,6 +226,7 @@ impl Inbox {
         self.backlog.unreported_releases.handle_attach(services, agent);
         self.backlog.resealing_timers.handle_attach(agent, services.now().monotonic);
         self.receipt_resealing.handle_attach(agent);
+        self.backlog.held_updates.schedule_agent(agent);
         self.dispatcher.handle_attach(&mut self.backlog, services, agent);
     }
 
@@ -299,13 +304,34 @@ impl Inbox {
         task_results::describe_task(&self.backlog, services, key, task)
     }
 
+    /// Reduces `free_bytes` by the size of the page.
+    pub fn read_page(
+        &mut self,
+        services: &mut Services,
+        key: TaskKey,
+        task: &Task,
+        read: &TranscriptRead,
+        free_bytes: &mut usize,
+    ) -> Result<PageStatus, ApiError> {
+        task_pages::read_page(&mut self.backlog, services, key, task, read, free_bytes)
+    }
+
+    /// Gives the acknowledged entries of a transcript their outcomes.
+    pub fn schedule_settlement(&mut self, stream: TaskStream) {
+        self.backlog.held_updates.schedule_task(stream);
+    }
+
+    /// Without a `consumer`, the readers of the task's transcript get its messages.
     pub fn transfer_task(
         &mut self,
         services: &mut Services,
         stream: TaskStream,
-        consumer: Name,
+        consumer: Option<Name>,
     ) -> Result<(), ApiError> {
-        self.backlog.transfer_task(services, stream, consumer)
+        match consumer {
+            Some(consumer) => self.backlog.transfer_task(services, stream, consumer),
+            None => self.backlog.transfer_task_to_readers(services, stream),
+        }
     }
 
     pub fn release_task(&mut self, services: &mut Services, stream: TaskStream) {

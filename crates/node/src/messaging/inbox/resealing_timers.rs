@@ -15,6 +15,7 @@ use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::admission::Admission;
 use super::backlog::Backlog;
+use super::dead_letters::may_be_lost;
 use super::tables::{InboxKey, InboxMessage, SUPERSEDED_COPIES, State, SupersededKey, UNFINISHED};
 use crate::messaging::services::Services;
 
@@ -188,6 +189,8 @@ impl Scan {
         let ends_at_claim =
             message.is_task_update() && message.task_context.is_some() && is_duplicitous;
         if (message.copy.sender_tip == peer.tip && !is_duplicitous)
+            // Its reader waits for the copy of a sender that still has it.
+            || (message.is_in_transcript() && !may_be_lost(services, key, &message))
             || message.is_reported()
             || message.dead_letter_reason.is_some()
             || ends_at_claim

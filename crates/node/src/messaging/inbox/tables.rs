@@ -59,11 +59,18 @@ pub(super) const TASK_RESULTS: Table<ResultKey, (Timestamp, InboxMessage)> =
 pub(super) const TASK_RESULT_EXPIRY: Table<(Timestamp, ResultKey), ()> =
     Table::new(table_ids::RESULT_EXPIRY_BY_TASK);
 
+/// The other finished messages of transcripts.
+pub(super) const READ_UPDATES: Table<ReadUpdateKey, InboxMessage> =
+    Table::new(table_ids::READ_UPDATES);
+pub(super) const READ_UPDATE_EXPIRY: Table<(Timestamp, ReadUpdateKey), ()> =
+    Table::new(table_ids::READ_UPDATE_EXPIRY);
+
 /// Dead letters and results outlast their message's expiry, after which its id can be used again.
 pub(super) type DeadLetterKey = (InboxKey, SendId);
 pub(super) type ResultKey = (InboxKey, TaskId);
 /// With the hash of the encoded [`MessageBody`], so that a forged body cannot displace the genuine one.
 pub(super) type SupersededKey = (InboxKey, [u8; 32]);
+pub(super) type ReadUpdateKey = (InboxKey, SendId);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct InboxKey {
@@ -123,7 +130,8 @@ pub(super) struct InboxMessage {
     /// Present once the message has had its effect on its task.
     pub task_context: Option<TaskContext>,
     pub recipient_sequence_number: u32,
-    /// A later copy has extended its expiry, which the session log must have before any outcome.
+    /// The session log must have it before any outcome: a later copy has extended its expiry, or a
+    /// transcript's reader has acknowledged it without a claim.
     pub is_extended: bool,
     /// How many consumers may have acted on the message without acknowledging it.
     pub failed_attempt_count: u32,
@@ -166,6 +174,20 @@ pub(super) enum State {
         /// It has had an unverified dead letter, which its owner may have deleted.
         is_reported: bool,
     },
+    /// An update that readers take from its task's transcript. It has left its stream.
+    InTranscript(Progress),
+}
+
+/// Each variant gets its outcome at least as early as those before it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Progress {
+    Unread,
+    /// An attempt has read this input, and a later attempt would get it too.
+    Read,
+    /// An attempt has skipped this answer, which a later attempt may still take.
+    Skipped,
+    /// The task has not accepted the update.
+    Refused,
 }
 
 /// What happens to a consumer's claims when it stops calling.
@@ -343,7 +365,7 @@ impl InboxMessage {
     }
 
     pub fn blocks_successors(&self) -> bool {
-        !self.is_claimed() && self.state != (State::AwaitingOwner { has_left_stream: true })
+        self.is_in_stream() && self.state != (State::AwaitingOwner { has_left_stream: true })
     }
 
     /// Whether the message's successors cannot have an ordinal yet.
@@ -378,19 +400,24 @@ impl InboxMessage {
         self.state == State::Stranded { is_reported: true }
     }
 
+    pub fn is_in_transcript(&self) -> bool {
+        matches!(self.state, State::InTranscript(_))
+    }
+
+    /// Whether the message is in its stream's index once it has an ordinal.
+    pub fn is_in_stream(&self) -> bool {
+        !self.is_claimed() && !self.is_in_transcript()
+    }
+
     pub fn is_claimed(&self) -> bool {
         matches!(self.state, State::Claimed { .. })
     }
 
     /// Returns the failure of a message that no consumer holds, as far as this state of the node knows.
     pub fn build_failure(&self, reason: FailureReason) -> Failure {
-        // A requester can read an update's effect from its task, without any consumer.
-        let has_changed_task = (self.task_context)
-            .is_some_and(|task| task.role == TaskRole::Requester && task.state.is_some());
-        Failure {
-            reason,
-            may_have_been_processed: self.failed_attempt_count > 0 || has_changed_task,
-        }
+        // A requester can read an update from its transcript, without any consumer.
+        let is_entry = self.task_context.is_some_and(|task| task.role == TaskRole::Requester);
+        Failure { reason, may_have_been_processed: self.failed_attempt_count > 0 || is_entry }
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! | Message | Takes effect |
 //! |---|---|
-//! | A request, or the requester's input | At its first claim |
+//! | A request | At its first claim |
+//! | The requester's input | At its first claim, or when it enters the transcript |
 //! | A cancellation | On arrival, or with its request's claim, which it prevents |
 //! | The worker's update | Once all earlier messages of its stream have arrived |
 
@@ -17,7 +18,7 @@ use super::mailbox_barriers::MailboxBarriers;
 use super::send_comparison::RecordedSend;
 use super::tables::{InboxKey, InboxMessage, try_read_body};
 use crate::messaging::services::Services;
-use crate::messaging::tasks::{Task, has_other_request, set_request_send_id};
+use crate::messaging::tasks::{Task, Transcript, has_other_request, set_request_send_id};
 
 /// Returns the `reply_queue` if `message` is a task's request, or `Pending` if its claim must wait.
 pub(super) fn prepare_request(
@@ -81,6 +82,7 @@ pub(super) fn apply_claimed_message(
             )?;
             message.task_context = Some(context);
             set_request_send_id(services.store_mut(), stream.key(), message.send.id);
+            services.tasks.create_transcript(services.context, stream.key(), false);
             let is_canceled = backlog.task_routes.iter_cancellations(stream).any(|key| {
                 backlog
                     .get_unfinished(services.store(), key)
@@ -180,7 +182,7 @@ fn apply_before_claim(
     }
 }
 
-fn apply_update(
+pub(super) fn apply_update(
     services: &mut Services,
     key: InboxKey,
     message: &mut InboxMessage,
@@ -192,6 +194,18 @@ fn apply_update(
     let task_key = key.to_task_stream(part).key();
     let context =
         services.tasks.accept_update(services.context, task_key, key.sender, key.id, part);
-    message.task_context = Some(context?);
+    if message.task_context.insert(context?).role == TaskRole::Requester {
+        let store = services.store_mut();
+        let mut transcript = Transcript::load(store, task_key);
+        transcript.header.peer_sequence_number = message.copy.sender_tip.sequence_number;
+        transcript.append_update(
+            store,
+            (key.id, message.send.id),
+            part,
+            message.copy.size_bytes > 0,
+        );
+        transcript.save(store);
+        services.tasks.notify_readers(task_key);
+    }
     Ok(())
 }

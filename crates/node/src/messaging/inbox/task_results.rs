@@ -1,44 +1,60 @@
-//! Keeps each task's result or open question readable after its message is finished, for a requester
-//! that restarts. Beyond their quota, those with the earliest deadline are evicted.
+//! Keeps the finished messages of transcripts readable until their task is deleted.
+//!
+//! Results and open questions have their own quota, so that other updates never displace them. Beyond
+//! a quota, the messages with the earliest deadline are evicted, and a read of them reports a gap.
 
-use zoweave_client::types::{ApiError, ErrorCode, ReceivedMessage, TaskContext, TaskDetails};
-use zoweave_protocol::{AgentId, Instant, MessageId, TaskId, TaskState};
+use zoweave_client::types::{
+    ApiError, ErrorCode, ReceivedMessage, TaskContext, TaskDetails, TaskRole,
+};
+use zoweave_protocol::{AgentId, Instant, MessageId, SendId, TaskId, TaskState};
 use zoweave_runtime::Store;
 use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::store::StoreError;
 
-use super::backlog::{Backlog, build_results_account, exceeds_results_quota};
+use super::backlog::{
+    Backlog, build_read_updates_account, build_results_account, exceeds_retention_quota,
+};
 use super::dispatch::build_received_message;
 use super::tables::{
-    DEAD_LETTERS, InboxKey, InboxMessage, ResultKey, TASK_RESULT_EXPIRY, TASK_RESULTS, TaskStream,
-    delete_body, try_read_body,
+    DEAD_LETTERS, InboxKey, InboxMessage, READ_UPDATE_EXPIRY, READ_UPDATES, ReadUpdateKey,
+    ResultKey, TASK_RESULT_EXPIRY, TASK_RESULTS, TaskStream, delete_body, try_read_body,
 };
 use super::task_effects::belongs_to_other_task;
 use crate::messaging::expiry::ExpiryIndex;
 use crate::messaging::services::Services;
-use crate::messaging::tasks::{self, LostUpdates, Task, TaskKey, change_lost_updates};
+use crate::messaging::tasks::{self, LostUpdates, Task, TaskKey, Transcript, change_lost_updates};
+
+const EVICTION_JOB: Job = Job("transcript eviction");
+/// The read updates take at most the available disk space divided by this.
+const UPDATE_DISK_DIVISOR: u64 = 8;
+/// About what a read update's notice and rows add to its payload.
+const UPDATE_OVERHEAD_BYTES: u64 = 1024;
 
 pub(super) struct TaskResults {
     expiry: ExpiryIndex<ResultKey>,
+    update_expiry: ExpiryIndex<ReadUpdateKey>,
 }
 
 impl TaskResults {
     pub fn load(store: &Store) -> Self {
-        let min_key = (InboxKey::first_of(AgentId::MIN), TaskId::MIN);
-        Self { expiry: ExpiryIndex::load(store, &TASK_RESULT_EXPIRY, min_key) }
+        let min_key = InboxKey::first_of(AgentId::MIN);
+        Self {
+            expiry: ExpiryIndex::load(store, &TASK_RESULT_EXPIRY, (min_key, TaskId::MIN)),
+            update_expiry: ExpiryIndex::load(store, &READ_UPDATE_EXPIRY, (min_key, SendId::MIN)),
+        }
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
-        self.expiry.next_timeout()
+        self.expiry.next_timeout().into_iter().chain(self.update_expiry.next_timeout()).min()
     }
 
-    /// Deletes the body of a finished message, unless its task refers to it.
+    /// Deletes the body of a finished message, unless its task's transcript names it.
     pub fn release_body(&mut self, services: &mut Services, key: InboxKey, message: InboxMessage) {
         let task = message.task_context.filter(|task| {
             services.tasks.get_last_message(services.store(), key.agent, *task) == Some(key.id)
         });
         let Some(task) = task else {
-            return delete_body(services.store_mut(), &message);
+            return self.retain_update(services, key, message);
         };
         let io = &mut services.context.io;
         let deadline = io.clock.compute_retention_deadline(task.deadline + tasks::RETENTION);
@@ -55,12 +71,46 @@ impl TaskResults {
             delete_result(&mut io.store, key);
         }
         while !self.expiry.is_empty()
-            && exceeds_results_quota(&io.store)
-            && io.budget.try_charge(Job("result eviction"), Cost::of_rows(16))
+            && exceeds_retention_quota(&io.store, &build_results_account())
+            && io.budget.try_charge(EVICTION_JOB, Cost::of_rows(16))
             && let Some(key) = self.expiry.pop_first(&mut io.store)
         {
             delete_result(&mut io.store, key);
         }
+        for key in self.update_expiry.pop_due_by_run_time(io) {
+            delete_update(&mut io.store, key);
+        }
+        // Applications have read these, so they yield to new messages when the disk fills.
+        while !self.update_expiry.is_empty()
+            && let account = build_read_updates_account()
+            && (exceeds_retention_quota(&io.store, &account)
+                || io.store.get_usage(&account).byte_count
+                    > io.store.available_bytes() / UPDATE_DISK_DIVISOR)
+            && io.budget.try_charge(EVICTION_JOB, Cost::of_rows(16))
+            && let Some(key) = self.update_expiry.pop_first(&mut io.store)
+        {
+            delete_update(&mut io.store, key);
+        }
+    }
+
+    fn retain_update(&mut self, services: &mut Services, key: InboxKey, message: InboxMessage) {
+        let (io, key) = (&mut *services.context.io, (key, message.send.id));
+        let is_entry = |task: &TaskContext| {
+            task.role == TaskRole::Requester
+                || message.failed_attempt_count > 0
+                || message.is_cancellation()
+        };
+        let Some(task) =
+            message.task_context.filter(|task| message.is_task_update() && is_entry(task))
+        else {
+            return delete_body(&mut io.store, &message);
+        };
+        // Only a faulty sender uses a send id twice.
+        delete_update(&mut io.store, key);
+        io.store.charge_account(&build_read_updates_account(), compute_stored_bytes(&message));
+        io.store.put(&READ_UPDATES, &key, &message);
+        let deadline = io.clock.compute_retention_deadline(task.deadline + tasks::RETENTION);
+        self.update_expiry.insert(&mut io.store, deadline, key);
     }
 }
 
@@ -77,9 +127,20 @@ pub(super) fn describe_task(
         let message = format!("cannot read the last message of task {}: {error}", key.1);
         ApiError::new(ErrorCode::Unavailable, message)
     })?;
+    let header = Transcript::load_for_role(services.store(), key, task.role).header;
+    let index = match task.state.is_terminal() {
+        true => header.entry_count.checked_sub(1),
+        false => header.last_question.map(|(index, _)| index),
+    };
+    let message = message.map(|message| ReceivedMessage {
+        index,
+        attempt: message.worker_attempt.unwrap_or(message.attempt),
+        ..message
+    });
     let (result, question) =
         if task.state.is_terminal() { (message, None) } else { (None, message) };
-    let unread_count = backlog.task_routes.count_unclaimed(stream);
+    let unread_count =
+        backlog.task_routes.count_unclaimed(stream) + backlog.held_updates.count_unread(stream);
     let claimed_count = backlog.task_routes.iter_claimed(stream).count();
     let has_owner = backlog.task_routes.is_owned(stream);
     Ok(Box::new(TaskDetails {
@@ -89,7 +150,22 @@ pub(super) fn describe_task(
         unread_count,
         claimed_count,
         has_owner,
+        entry_count: header.entry_count,
+        read_index: header.read_index,
     }))
+}
+
+/// Returns the finished message `key` of a transcript.
+pub(super) fn find_task_message(
+    store: &Store,
+    key: InboxKey,
+    stream: TaskStream,
+    send_id: SendId,
+) -> Option<InboxMessage> {
+    (store.get(&READ_UPDATES, &(key, send_id)))
+        .or_else(|| Some(store.get(&DEAD_LETTERS, &(key, send_id))?.message))
+        .or_else(|| Some(store.get(&TASK_RESULTS, &(key, stream.key().1))?.1))
+        .filter(|message| message.send.id == send_id)
 }
 
 fn read_task_message(
@@ -140,4 +216,16 @@ fn delete_result(store: &mut Store, key: ResultKey) {
         store.delete(&TASK_RESULT_EXPIRY, &(deadline, key));
         delete_body(store, &message);
     }
+}
+
+fn delete_update(store: &mut Store, key: ReadUpdateKey) {
+    if let Some(message) = store.get(&READ_UPDATES, &key) {
+        store.release_account(&build_read_updates_account(), compute_stored_bytes(&message));
+        store.delete(&READ_UPDATES, &key);
+        delete_body(store, &message);
+    }
+}
+
+fn compute_stored_bytes(message: &InboxMessage) -> u64 {
+    u64::from(message.copy.size_bytes) + UPDATE_OVERHEAD_BYTES
 }

@@ -42,6 +42,11 @@ pub fn record_attempt(store: &mut Store, key: TaskKey, attempt: u32, consumer: &
     }
 }
 
+/// Returns the attempt with which the handler's present run has started.
+pub(super) fn get_current_attempt(store: &Store, key: TaskKey) -> u32 {
+    store.get(&ATTEMPTS, &key).and_then(|consumers| consumers.into_keys().next_back()).unwrap_or(1)
+}
+
 /// Returns how often the task has returned to `consumer` from another one.
 pub fn count_restarts(store: &Store, key: TaskKey, consumer: &Name) -> u32 {
     let consumers = store.get(&ATTEMPTS, &key).unwrap_or_default();

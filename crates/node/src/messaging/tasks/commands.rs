@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use zoweave_client::types::{
     AgentState, ApiError, BatchResults, ErrorCode, ForAgent, ListQuery, MessageState,
-    OpenTaskRequest, Outcome, Page, TaskChange, TaskInfo, TaskRole, TaskUpdate, UpdateTaskRequest,
+    OpenTaskRequest, Outcome, Page, SendId, TaskChange, TaskInfo, TaskOwnerRequest, TaskRole,
+    TaskUpdate, TranscriptCursor, UpdateTaskRequest,
 };
 use zoweave_protocol::content::{MessageBody, TaskPart};
 use zoweave_protocol::settings::MAX_MESSAGE_TTL;
@@ -14,10 +15,11 @@ use zoweave_runtime::scheduling::Waiters;
 
 use super::attempts::{check_attempt, check_failure_origin};
 use super::confirmations::{check_confirmable, hold_reply, release_replies, require_confirmation};
+use super::readers::{Readers, find_cursor_task};
 use super::submissions::apply_submissions;
 use super::{
-    MAX_OPEN_TASK_COUNT, TASKS, Task, TaskKey, get_request_send_id, has_other_request,
-    may_set_state,
+    MAX_OPEN_TASK_COUNT, TASKS, Task, TaskKey, Transcript, check_request, get_request_send_id,
+    has_other_request, may_set_state,
 };
 use crate::command::TasksCommand;
 use crate::contacts;
@@ -36,6 +38,7 @@ pub struct TaskCommands {
     deferred: Vec<DeferredUpdates>,
     /// The requests that wait for the end of an open task.
     waiters: Waiters<TaskKey, TaskKey>,
+    readers: Readers,
 }
 
 struct DeferredUpdates {
@@ -74,27 +77,41 @@ impl TaskCommands {
                     deadline,
                 });
             }
-            TasksCommand::Get { agent, task: id, wait } => match find_task(services, &agent, id) {
-                Ok((key, task)) if !task.state.is_terminal() && !wait.is_zero() => {
-                    return self.waiters.insert(request, vec![key], now + wait, key);
+            TasksCommand::Get { agent, task: id, request_send_id, wait } => {
+                match find_task_by_request(services, &agent, id, request_send_id) {
+                    Ok((key, task)) if !task.state.is_terminal() && !wait.is_zero() => {
+                        return self.waiters.insert(request, vec![key], now + wait, key);
+                    }
+                    result => result
+                        .and_then(|(key, task)| inbox.describe_task(services, key, &task))
+                        .into(),
                 }
-                result => {
-                    result.and_then(|(key, task)| inbox.describe_task(services, key, &task)).into()
-                }
-            },
-            TasksCommand::SetOwner { agent, task: id, consumer } => {
-                let details = find_task(services, &agent, id).and_then(|(key, task)| {
+            }
+            TasksCommand::SetOwner { agent, task: id, owner } => {
+                let TaskOwnerRequest { consumer, request_send_id } = owner;
+                let task = find_task_by_request(services, &agent, id, request_send_id);
+                let details = task.and_then(|(key, task)| {
                     inbox.transfer_task(services, TaskStream::new(key, task.peer), consumer)?;
                     inbox.describe_task(services, key, &task)
                 });
                 details.into()
+            }
+            TasksCommand::PollTranscripts(poll) => {
+                match self.readers.start_poll(services, request, poll) {
+                    Ok(()) => return,
+                    Err(error) => error.into(),
+                }
+            }
+            TasksCommand::AcknowledgeEntries(cursors) => {
+                let results = cursors.iter().map(|cursor| acknowledge_entries(services, cursor));
+                results.collect::<BatchResults<_>>().into()
             }
             TasksCommand::List(query) => list_tasks(services, &query).into(),
         };
         services.context.io.reply(request, reply);
     }
 
-    pub fn flush(&mut self, services: &mut Services, outbox: &mut Outbox) {
+    pub fn flush(&mut self, services: &mut Services, outbox: &mut Outbox, inbox: &mut Inbox) {
         for command in std::mem::take(&mut self.deferred) {
             let attaching_agent = command.updates.iter().find_map(|update| {
                 let agent = services.identity.find_agent(&update.agent)?;
@@ -126,6 +143,9 @@ impl TaskCommands {
             hold_reply(services, command.request, results.into());
         }
         release_replies(services);
+        for (key, peer) in std::mem::take(&mut services.tasks.acknowledged) {
+            inbox.schedule_settlement(TaskStream::new(key, peer));
+        }
     }
 
     /// Answers the requests that wait for a task, and releases the owners of ended tasks.
@@ -152,13 +172,21 @@ impl TaskCommands {
         }
     }
 
-    pub fn cancel_command(&mut self, request: RequestId) {
+    pub fn serve_readers(&mut self, services: &mut Services, inbox: &mut Inbox) {
+        self.readers.flush(services, inbox);
+    }
+
+    pub fn cancel_command(&mut self, services: &Services, request: RequestId) {
         self.waiters.remove(request);
+        self.readers.cancel_poll(request, services.now().monotonic);
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
         let deadline = self.deferred.first().map(|command| command.deadline);
-        self.waiters.next_deadline().into_iter().chain(deadline).min()
+        [self.waiters.next_deadline(), deadline, self.readers.next_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 }
 
@@ -232,6 +260,7 @@ pub(super) fn open_task(
         run_time_deadline: Some(services.expiry_time().run_time + timeout),
     };
     services.tasks.open_task(services.context, (agent, id), task);
+    services.tasks.create_transcript(services.context, (agent, id), request.use_transcript);
     services.tasks.opened.push(((agent, id), peer));
     // The first call may have opened this task before the restore, and then the worker has ended it.
     if request.retry
@@ -250,10 +279,13 @@ pub(super) fn update_task(
 ) -> Result<TaskChange, ApiError> {
     let (key, task) = find_task(services, &agent_name, id)?;
     let (agent, state) = (key.0, request.state);
-    let part = build_update_part(id, &request)?;
-    let reply_to = match request.reply_to {
-        None if !request.is_follow_up => task.find_read_question(services.store(), key),
-        reply_to => reply_to,
+    let mut transcript = Transcript::load_for_role(services.store(), key, task.role);
+    let part = build_update_part(id, &request, task.role, &transcript)?;
+    let reply_to = match (request.reply_to, request.read_range) {
+        (None, _) if request.is_follow_up => None,
+        (None, Some(range)) => transcript.find_question(services.store(), range),
+        (None, None) => task.find_read_question(services.store(), key),
+        (reply_to, _) => reply_to,
     };
     let remaining_time = task.deadline.duration_since(services.now().wall);
     let submission = Submission {
@@ -296,21 +328,44 @@ pub(super) fn update_task(
     check_update(services, key, &task, state)?;
     check_failure_origin(services.store_mut(), key, &request)?;
     let message = outbox.submit_message(services, submission)?;
+    transcript.record_own_update();
+    if task.role == TaskRole::Worker {
+        if state.is_some_and(TaskState::is_question) {
+            transcript.record_question(services.store_mut(), message.id);
+        }
+        if let Some(range) = request.read_range {
+            transcript.acknowledge_entries(range.end);
+            services.tasks.acknowledged.push((key, task.peer));
+        }
+    }
+    transcript.save(services.store_mut());
     services.tasks.apply_own_update(services.context, key, part, reply_to);
     require_confirmation(services, agent);
     build_change(services, id, message)
 }
 
-fn build_update_part(task: TaskId, request: &UpdateTaskRequest) -> Result<TaskPart, ApiError> {
-    match (request.state, request.reason) {
-        (state, None) => Ok(TaskPart::Update { task, state }),
-        (Some(TaskState::Failed), Some(reason)) if reason.is_set_by_worker() => {
-            Ok(TaskPart::Failure { task, reason })
-        }
-        (_, Some(reason)) => Err(ApiError::invalid_request(format!(
+fn build_update_part(
+    task: TaskId,
+    request: &UpdateTaskRequest,
+    role: TaskRole,
+    transcript: &Transcript,
+) -> Result<TaskPart, ApiError> {
+    let UpdateTaskRequest { state, reason, .. } = *request;
+    if let Some(reason) = reason
+        && !(state == Some(TaskState::Failed) && reason.is_set_by_worker())
+    {
+        return Err(ApiError::invalid_request(format!(
             "reason = {reason} must be handler_error or too_large, with state = failed"
-        ))),
+        )));
     }
+    let attempt = if role == TaskRole::Worker { transcript.header.attempt } else { 1 };
+    Ok(TaskPart::NumberedUpdate {
+        task,
+        state,
+        reason,
+        attempt,
+        number: transcript.next_own_number(),
+    })
 }
 
 fn check_update(
@@ -354,6 +409,32 @@ pub(super) fn find_task(
         ApiError::new(ErrorCode::NotFound, format!("agent {agent_name} has no record of task {id}"))
     })?;
     Ok((key, task))
+}
+
+pub(super) fn find_task_by_request(
+    services: &mut Services,
+    agent_name: &Name,
+    id: TaskId,
+    request_send_id: Option<SendId>,
+) -> Result<(TaskKey, Task), ApiError> {
+    let (key, task) = find_task(services, agent_name, id)?;
+    check_request(services.store(), key, request_send_id)?;
+    Ok((key, task))
+}
+
+/// Returns the task's acknowledged index.
+fn acknowledge_entries(
+    services: &mut Services,
+    cursor: &TranscriptCursor,
+) -> Result<u64, ApiError> {
+    let (key, task) = find_cursor_task(services, cursor)?;
+    let mut transcript = Transcript::load_for_role(services.store(), key, task.role);
+    if let Some(index) = cursor.index.filter(|index| *index > transcript.header.read_index) {
+        transcript.acknowledge_entries(index);
+        transcript.save(services.store_mut());
+        services.tasks.acknowledged.push((key, task.peer));
+    }
+    Ok(transcript.header.read_index)
 }
 
 fn list_tasks(services: &Services, query: &ListQuery) -> Result<Page<TaskInfo>, ApiError> {

@@ -56,7 +56,7 @@ pub(super) fn check_confirmable(services: &Services, agent: AgentId) -> Result<(
 }
 
 /// Makes the next [`hold_reply`] wait for the present state of the attached `agent`.
-pub(super) fn require_confirmation(services: &mut Services, agent: AgentId) {
+pub fn require_confirmation(services: &mut Services, agent: AgentId) {
     let version = services.identity.request_confirmation(services.context, agent);
     services.tasks.confirmations.required_versions.insert(agent, version);
 }

@@ -7,11 +7,14 @@
 mod attempts;
 mod commands;
 mod confirmations;
+mod inputs;
 mod lost_updates;
 pub mod migrations;
 mod questions;
+mod readers;
 mod request_sends;
 mod submissions;
+mod transcript;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,7 +24,8 @@ use zoweave_client::types::{EventData, TaskContext, TaskInfo, TaskRole};
 use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::content::TaskPart;
 use zoweave_protocol::{
-    AgentId, FailureReason, HubId, Instant, MessageId, Name, Now, TaskId, TaskState, Timestamp,
+    AgentId, FailureReason, HubId, Instant, MessageId, Name, Now, SendId, TaskId, TaskState,
+    Timestamp,
 };
 use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::{Store, Table};
@@ -32,17 +36,22 @@ pub(super) use self::attempts::{
     record_request_end,
 };
 pub(super) use self::commands::TaskCommands;
+pub(super) use self::confirmations::require_confirmation;
+pub(super) use self::inputs::Decision;
 use self::lost_updates::delete_lost_updates;
 pub(super) use self::lost_updates::{LostUpdates, change_lost_updates, get_lost_updates};
-use self::request_sends::delete_request_send_id;
+pub(super) use self::readers::READ_JOB;
+use self::request_sends::{check_request, delete_request_send_id};
 pub(super) use self::request_sends::{get_request_send_id, has_other_request, set_request_send_id};
+use self::transcript::TranscriptKey;
+pub(super) use self::transcript::{Entry, Transcript, build_transcripts_account};
 use super::expiry::{ExpiryIndex, MAX_CHECK_INTERVAL};
 use crate::{Context, table_ids};
 
 /// The task's agent on this node, and its id.
 pub(super) type TaskKey = (AgentId, TaskId);
 
-const TASKS: Table<TaskKey, Task> = Table::new(table_ids::TASKS);
+pub(super) const TASKS: Table<TaskKey, Task> = Table::new(table_ids::TASKS);
 const OPEN_TASKS: Table<TaskKey, ()> = Table::new(table_ids::OPEN_TASKS);
 /// In run time.
 const EXPIRY: Table<(Timestamp, TaskKey), ()> = Table::new(table_ids::TASK_EXPIRY);
@@ -151,7 +160,12 @@ pub(super) struct Tasks {
     ended: Vec<(TaskKey, Task)>,
     /// The tasks that a requester has opened in this step, with their peers.
     opened: Vec<(TaskKey, AgentId)>,
+    /// The tasks whose transcripts were acknowledged further in this step, with their peers.
+    acknowledged: Vec<(TaskKey, AgentId)>,
     changed_agents: HashSet<AgentId>,
+    transcript_expiry: ExpiryIndex<TranscriptKey>,
+    /// The tasks whose open reads must be checked again.
+    changed_transcripts: HashSet<TaskKey>,
 }
 
 impl Tasks {
@@ -167,9 +181,20 @@ impl Tasks {
             last_flush: Now::default(),
             ended: Vec::new(),
             opened: Vec::new(),
+            acknowledged: Vec::new(),
             confirmations: Default::default(),
             changed_agents: HashSet::default(),
+            transcript_expiry: ExpiryIndex::load(
+                store,
+                &transcript::EXPIRY,
+                (MIN_KEY, SendId::MIN),
+            ),
+            changed_transcripts: HashSet::default(),
         }
+    }
+
+    pub fn notify_readers(&mut self, key: TaskKey) {
+        self.changed_transcripts.insert(key);
     }
 
     /// Returns the agents whose state version must advance because a task opened or changed state.
@@ -181,7 +206,7 @@ impl Tasks {
         std::mem::take(&mut self.ended)
     }
 
-    fn get_task(&self, store: &Store, key: TaskKey) -> Option<Task> {
+    pub fn get_task(&self, store: &Store, key: TaskKey) -> Option<Task> {
         self.open.get(&key).cloned().or_else(|| store.get(&TASKS, &key))
     }
 
@@ -399,6 +424,7 @@ impl Tasks {
         for key in self.expiry.pop_due_by_run_time(context.io) {
             self.prune_task(context, key);
         }
+        self.prune_transcripts(context);
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
@@ -410,6 +436,8 @@ impl Tasks {
             .next_timeout()
             .into_iter()
             .chain(deadline)
+            .chain(self.transcript_expiry.next_timeout())
+            .chain((!self.changed_transcripts.is_empty()).then(Instant::default))
             .chain(self.confirmations.next_timeout())
             .min()
     }
@@ -479,6 +507,7 @@ impl Tasks {
             self.by_peer.remove(&task.build_peer_index_key(key));
             self.by_deadline.remove(&(task.deadline, key));
             self.ended.push((key, task));
+            self.notify_readers(key);
         }
     }
 

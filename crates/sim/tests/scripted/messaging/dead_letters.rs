@@ -70,7 +70,10 @@ fn deleting_a_dead_letter_keeps_the_result_of_its_task() {
 
     assert_eq!(list_dead_letters(&mut simulation, 1), []);
     let details = simulation.get_task_details(&bob, task, Duration::ZERO).unwrap();
-    assert_eq!(details.result, Some(result));
+    assert_eq!(
+        details.result,
+        Some(zoweave_client::types::ReceivedMessage { index: Some(0), ..result })
+    );
 }
 
 #[test]

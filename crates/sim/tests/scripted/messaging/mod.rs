@@ -29,6 +29,7 @@ mod sender_checks;
 mod task_consumers;
 mod task_outcomes;
 mod tasks;
+mod transcripts;
 
 use std::cell::Cell;
 use std::rc::Rc;

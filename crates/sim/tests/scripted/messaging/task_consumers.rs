@@ -1,7 +1,8 @@
 //! Tasks with pools of workers, and with requesters that restart or have no consumer.
 
 use zoweave_client::types::{
-    Headers, OpenTaskRequest, PollRequest, Settlement, TaskDetails, UpdateTaskRequest,
+    Headers, OpenTaskRequest, PollRequest, Settlement, TaskDetails, TaskOwnerRequest,
+    UpdateTaskRequest,
 };
 use zoweave_node::command::TasksCommand;
 use zoweave_protocol::{TaskId, TaskState};
@@ -220,8 +221,11 @@ fn restarted_requester_resumes_its_task_from_another_queue() {
     transmit_update(&mut simulation, &alice, task, Some(TaskState::Completed), "result");
 
     let next = &mut PollRequest { queue: "other".parse().ok(), ..create_consumer("next", 9) };
-    let command =
-        TasksCommand::SetOwner { agent: bob.name.clone(), task, consumer: next.consumer.clone() };
+    let command = TasksCommand::SetOwner {
+        agent: bob.name.clone(),
+        task,
+        owner: TaskOwnerRequest { consumer: Some(next.consumer.clone()), request_send_id: None },
+    };
     assert_eq!(simulation.call_node::<Box<TaskDetails>>(1, command).unread_count, 2);
     let updates = poll_inbox(&mut simulation, next);
     assert_eq!(updates.len(), 2);

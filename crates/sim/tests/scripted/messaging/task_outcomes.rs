@@ -1,8 +1,8 @@
 //! Both sides of a task see the end that an application gave it.
 
 use zoweave_client::types::{
-    OpenTaskRequest, PollRequest, Settlement, TaskChange, TaskDetails, TaskUpdate,
-    UpdateTaskRequest,
+    OpenTaskRequest, PollRequest, Settlement, TaskChange, TaskDetails, TaskOwnerRequest,
+    TaskUpdate, UpdateTaskRequest,
 };
 use zoweave_node::command::TasksCommand;
 use zoweave_protocol::{TaskId, TaskState};
@@ -133,7 +133,11 @@ fn transferred_task_survives_its_former_owner() {
         let (mut simulation, alice, bob, tasks) = start_with_requests(1);
         poll_inbox(&mut simulation, &mut PollRequest { redeliver, ..create_consumer("old", 1) });
         let (agent, consumer) = (bob.name.clone(), "new".parse().unwrap());
-        let command = TasksCommand::SetOwner { agent, task: tasks[0], consumer };
+        let command = TasksCommand::SetOwner {
+            agent,
+            task: tasks[0],
+            owner: TaskOwnerRequest { consumer: Some(consumer), request_send_id: None },
+        };
         simulation.call_node::<Box<TaskDetails>>(1, command);
 
         simulation.run_for(2 * LEASE);

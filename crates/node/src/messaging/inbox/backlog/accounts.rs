@@ -4,6 +4,7 @@ use zoweave_protocol::{AgentId, HubId, Name};
 use zoweave_runtime::store::{self, Account, AccountKind, AdmissionError, Store};
 
 use crate::messaging::inbox::tables::{AcceptedCopy, InboxKey};
+use crate::messaging::tasks::build_transcripts_account;
 use crate::messaging::usage::{Usage, UsageMap};
 
 /// An agent, and one of its queues.
@@ -147,12 +148,16 @@ pub fn build_unverified_account(hub: HubId, sender: AgentId) -> Account {
 
 /// It has the same depth, and so the same share of the disk, as one sender.
 pub fn build_results_account() -> Account {
-    build_finished_root().child(AccountKind("tasks"), &()).child(AccountKind("results"), &())
+    build_transcripts_account().child(AccountKind("results"), &())
 }
 
-/// It ignores the free space, since a shortage can pass and a deleted result does not return.
-pub fn exceeds_results_quota(store: &store::Store) -> bool {
+pub fn build_read_updates_account() -> Account {
+    build_transcripts_account().child(AccountKind("updates"), &())
+}
+
+/// It ignores the free space, since a shortage can pass and a deleted message does not return.
+pub fn exceeds_retention_quota(store: &store::Store, account: &Account) -> bool {
     const QUOTA: store::Usage = store::Usage { item_count: 1 << 20, byte_count: 1 << 30 };
-    let usage = store.get_usage(&build_results_account());
+    let usage = store.get_usage(account);
     usage.item_count > QUOTA.item_count || usage.byte_count > QUOTA.byte_count
 }

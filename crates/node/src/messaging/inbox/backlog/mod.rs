@@ -11,6 +11,7 @@ mod outcomes;
 mod releases;
 mod streams;
 mod task_routes;
+mod transcripts;
 
 use std::collections::BTreeSet;
 
@@ -20,14 +21,15 @@ use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::{Store, Timers};
 
 pub(super) use self::accounts::{
-    Accounts, QueueKey, build_finished_account, build_results_account, build_unverified_account,
-    exceeds_results_quota,
+    Accounts, QueueKey, build_finished_account, build_read_updates_account, build_results_account,
+    build_unverified_account, exceeds_retention_quota,
 };
 use self::gaps::Gaps;
 pub(super) use self::outcomes::store_outcome;
 use self::streams::Streams;
 use self::task_routes::TaskRoutes;
 pub(super) use self::task_routes::UpdateStatus;
+use self::transcripts::HeldUpdates;
 use super::claim_markers::UnreportedReleases;
 use super::dead_letters::{DeadLetters, withdraw_dead_letter};
 use super::dispatch::Consumers;
@@ -51,6 +53,7 @@ pub(super) struct Backlog {
     pub streams: Streams,
     pub consumers: Consumers,
     pub task_routes: TaskRoutes,
+    pub held_updates: HeldUpdates,
     pub pending_checks: PendingChecks,
     pub resealing_timers: ResealingTimers,
     pub unused_queues: UnusedQueues,
@@ -81,6 +84,7 @@ impl Backlog {
             streams: Streams::default(),
             consumers: Consumers::default(),
             task_routes: TaskRoutes::default(),
+            held_updates: HeldUpdates::default(),
             pending_checks: PendingChecks::default(),
             resealing_timers: ResealingTimers::default(),
             unused_queues: UnusedQueues::default(),
@@ -232,6 +236,7 @@ impl Backlog {
             self.expiry.next_timeout(),
             self.dead_letters.next_timeout(),
             self.task_results.next_timeout(),
+            self.held_updates.next_timeout(),
             self.delays.next(),
             self.pending_checks.next_timeout(),
             self.resealing_timers.next_timeout(),
@@ -244,7 +249,7 @@ impl Backlog {
     pub fn remove_from_order(&mut self, store: &Store, key: InboxKey, message: &InboxMessage) {
         self.gaps.remove_message(key, message);
         self.task_routes.remove_update(key, message);
-        if message.is_claimed() {
+        if !message.is_in_stream() {
             return;
         }
         if !message.blocks_successors() {
@@ -305,6 +310,10 @@ impl Backlog {
             State::Queued | State::AwaitingCopy | State::AwaitingOwner { .. } => {}
             State::Delayed => self.delays.set(key, Instant::default()),
             State::Stranded { .. } => self.accounts.add_stranded(key, &message.copy),
+            State::InTranscript(progress) => {
+                self.accounts.add_claim(key, &message.copy);
+                self.held_updates.add_message(key, message, *progress);
+            }
             State::Claimed { consumer, lease } => {
                 self.accounts.add_claim(key, &message.copy);
                 self.consumers.add_claim(consumer, *lease, key, message);
@@ -320,6 +329,10 @@ impl Backlog {
             State::Queued | State::AwaitingCopy | State::AwaitingOwner { .. } => {}
             State::Delayed => self.delays.cancel(&key),
             State::Stranded { .. } => self.accounts.remove_stranded(key, &message.copy),
+            State::InTranscript(progress) => {
+                self.accounts.remove_claim(key, &message.copy);
+                self.held_updates.remove_message(key, message, progress);
+            }
             State::Claimed { consumer, .. } => {
                 self.accounts.remove_claim(key, &message.copy);
                 self.consumers.remove_claim(&consumer, position);

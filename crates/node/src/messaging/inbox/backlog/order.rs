@@ -18,7 +18,7 @@ use crate::messaging::inbox::claim_markers::was_claimed_in_order;
 use crate::messaging::inbox::pruning::record_skipped_messages;
 use crate::messaging::inbox::receipts::queue_receipt;
 use crate::messaging::inbox::sender_checks::{SenderStatus, check_sender};
-use crate::messaging::inbox::tables::{FINISHED, InboxKey, InboxMessage, Link, UNFINISHED};
+use crate::messaging::inbox::tables::{FINISHED, InboxKey, InboxMessage, Link, State, UNFINISHED};
 use crate::messaging::inbox::task_effects::apply_worker_update;
 use crate::messaging::services::Services;
 
@@ -86,7 +86,14 @@ impl Backlog {
         if !message.follows_gap() {
             self.gaps.notify_successors(key);
         }
-        self.add_to_order(key, message);
+        if message.state == State::Queued
+            && let Some(progress) = self.admit_to_transcript(services, key, message)
+        {
+            message.state = State::InTranscript(progress);
+            self.add_to_indexes(key, message);
+        } else {
+            self.add_to_order(key, message);
+        }
         services.store_mut().put(&UNFINISHED, &key, message);
     }
 

@@ -104,7 +104,9 @@ impl Streams {
 
     /// Adds a message that has an ordinal and no claim. Returns whether it is now ready.
     pub(super) fn add_message(&mut self, key: InboxKey, message: &InboxMessage) -> bool {
-        let Some(ordinal) = message.ordinal.filter(|_| !message.is_claimed()) else { return false };
+        let Some(ordinal) = message.ordinal.filter(|_| message.is_in_stream()) else {
+            return false;
+        };
         let stream = self.streams.entry(StreamKey::new(key, message)).or_default();
         if !message.blocks_successors() {
             stream.reserved.insert(ordinal, key.id);

@@ -86,6 +86,11 @@ impl TaskRoutes {
             .filter(|(_, status)| *status != UpdateStatus::Claimed)
     }
 
+    /// Returns the task's request, unless that is finished.
+    pub fn get_request(&self, stream: TaskStream) -> Option<InboxKey> {
+        self.requests.get(&stream).map(|id| stream.to_message_key(*id))
+    }
+
     pub fn get_owner(&self, stream: TaskStream) -> Option<&TaskOwner> {
         self.owners.get(&stream)?.as_ref()
     }
@@ -100,16 +105,8 @@ impl Backlog {
         consumer: Name,
     ) -> Result<(), ApiError> {
         let lease = self.consumers.register_consumer(&consumer, services.now().monotonic)?;
-        self.acknowledge_transferred_request(services, stream, &consumer)?;
-        // The new owner would otherwise get these updates after later ones, or never.
-        for key in self.task_routes.iter_claimed(stream).collect::<Vec<_>>() {
-            if let Some(mut message) = self.get_unfinished(services.store(), key)
-                && matches!(&message.state, State::Claimed { consumer: holder, lease } if lease.redeliver && *holder != consumer)
-            {
-                message.failed_attempt_count += 1;
-                self.return_to_stream(services, key, &mut message, State::Queued);
-            }
-        }
+        self.take_task_from_owner(services, stream, Some(&consumer))?;
+        self.route_task(services, stream, false);
         self.set_owner(
             services.store_mut(),
             stream,
@@ -119,19 +116,38 @@ impl Backlog {
         Ok(())
     }
 
+    /// `new_owner` is absent for the readers of the task's transcript.
+    pub(super) fn take_task_from_owner(
+        &mut self,
+        services: &mut Services,
+        stream: TaskStream,
+        new_owner: Option<&Name>,
+    ) -> Result<(), ApiError> {
+        self.acknowledge_transferred_request(services, stream, new_owner)?;
+        // The new owner would otherwise get these updates after later ones, or never.
+        for key in self.task_routes.iter_claimed(stream).collect::<Vec<_>>() {
+            if let Some(mut message) = self.get_unfinished(services.store(), key)
+                && matches!(&message.state, State::Claimed { consumer: holder, lease } if lease.redeliver && Some(holder) != new_owner)
+            {
+                message.failed_attempt_count += 1;
+                self.return_to_stream(services, key, &mut message, State::Queued);
+            }
+        }
+        Ok(())
+    }
+
     /// The new owner continues what the request has started, so the former owner's death must neither
     /// fail the request nor start its handler again.
     fn acknowledge_transferred_request(
         &mut self,
         services: &mut Services,
         stream: TaskStream,
-        new_owner: &Name,
+        new_owner: Option<&Name>,
     ) -> Result<(), ApiError> {
-        let Some(&id) = self.task_routes.requests.get(&stream) else { return Ok(()) };
-        let key = stream.to_message_key(id);
+        let Some(key) = self.task_routes.get_request(stream) else { return Ok(()) };
         let Some(message) = self.get_unfinished(services.store(), key) else { return Ok(()) };
         let has_former_owner = match &message.state {
-            State::Claimed { consumer, .. } if consumer == new_owner => false,
+            State::Claimed { consumer, .. } if Some(consumer) == new_owner => false,
             State::Claimed { .. } if !self.streams.is_unseen_claim(key, &message) => true,
             _ => message.failed_attempt_count > 0,
         };
@@ -150,6 +166,7 @@ impl Backlog {
 
     /// Ends the ownership of a task that has ended, once its updates are finished.
     pub fn release_ended_task(&mut self, services: &mut Services, stream: TaskStream) {
+        self.held_updates.schedule_task(stream);
         if self.task_routes.owners.contains_key(&stream)
             && services.tasks.get_open_role(stream.key()).is_none()
             && self.task_routes.updates.range(build_range(stream, 0)).next().is_none()
@@ -322,7 +339,7 @@ impl Backlog {
 }
 
 fn build_update_key(key: InboxKey, message: &InboxMessage) -> Option<UpdateKey> {
-    let part = message.copy.task.filter(|part| part.is_update())?;
+    let part = message.copy.task.filter(|part| part.is_update() && !message.is_in_transcript())?;
     let ordinal = if message.is_cancellation() { CANCELLATION_ORDINAL } else { message.ordinal? };
     Some((key.to_task_stream(part), ordinal, key.id))
 }

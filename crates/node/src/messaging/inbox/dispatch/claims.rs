@@ -115,7 +115,9 @@ impl Dispatcher {
         mut message: InboxMessage,
         name: &Name,
     ) {
-        if backlog.reserve_for_owner(services, key, &mut message, name) {
+        if backlog.move_to_transcript(services, key, &mut message)
+            || backlog.reserve_for_owner(services, key, &mut message, name)
+        {
             return;
         }
         if let Some(reason) = backlog.find_failure_reason(services, key, &message) {
@@ -174,11 +176,15 @@ impl Dispatcher {
             // An earlier task with this id can still have an owner.
             backlog.release_task(services, key.to_task_stream(part));
         }
-        let lease = backlog.consumers.get(name).expect("the consumer is being served").lease;
+        let consumer = backlog.consumers.get(name).expect("the consumer is being served");
+        let (lease, uses_transcripts) = (consumer.lease, consumer.uses_transcripts);
         let position = backlog.add_claim(services.store_mut(), key, &mut message, name, lease);
         self.settlements.discard_overdue(key);
         backlog.acquire_task(services, key, &message, name, lease);
         let version = report_claim(backlog, services, key, &message);
+        if let Some(part) = message.copy.task.filter(|part| !part.is_update()) {
+            backlog.route_task(services, key.to_task_stream(part), uses_transcripts);
+        }
         let now = services.now().monotonic;
         self.confirmation_timer.record_claim(key.agent, version, now);
         if let Some(consumer) = backlog.consumers.get_mut(name) {

@@ -56,6 +56,8 @@ pub(super) struct Consumer {
     /// Whether its latest poll overlapped a settlement call. It then gets its next messages without
     /// the answer to such a call.
     pub(super) is_pipelined: bool,
+    /// As in its last poll.
+    pub(super) uses_transcripts: bool,
     /// The cursor of the latest poll response.
     pub(super) cursor: Option<String>,
     /// The positions of the claims that the latest response with messages offered for the first time.

@@ -337,6 +337,11 @@ pub fn build_received_message(
         reply_to: body.reply_to.filter(|_| !is_late_reply),
         late_reply_to: body.reply_to.filter(|_| is_late_reply),
         task: message.task_context,
+        request_send_id: copy.task.and_then(|part| part.get_request_send_id(message.send.latest)),
+        worker_attempt: (message.task_context)
+            .filter(|task| task.role == TaskRole::Requester)
+            .and_then(|_| copy.task?.attempt()),
+        index: None,
         redelivered: message.failed_attempt_count > 0,
         attempt: message.failed_attempt_count.saturating_add(1),
         restart_count: message.count_restarts(services.store(), key.agent),

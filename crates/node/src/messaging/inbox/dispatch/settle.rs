@@ -17,7 +17,7 @@ use zoweave_runtime::scheduling::{Backoff, Waiters};
 use crate::identity::Agent;
 use crate::messaging::inbox::backlog::Backlog;
 use crate::messaging::inbox::receipts::queue_outcome;
-use crate::messaging::inbox::tables::{FINISHED, InboxKey, InboxMessage, State};
+use crate::messaging::inbox::tables::{FINISHED, InboxKey, InboxMessage, State, TaskStream};
 use crate::messaging::inbox::task_results::record_lost_update;
 use crate::messaging::services::Services;
 use crate::messaging::tasks::{get_lost_updates, has_refused_failure, record_attempt};
@@ -252,6 +252,7 @@ impl Settlements {
         });
         let is_input = (message.task_context)
             .is_some_and(|task| task.role == TaskRole::Worker && task.state.is_none());
+        let requester_task = message.task_context.filter(|task| task.role == TaskRole::Requester);
         match settlement {
             Settlement::Acknowledge | Settlement::Evict if has_failed => {
                 backlog.move_to_dead_letters(services, key, message, FailureReason::Rejected)
@@ -270,6 +271,12 @@ impl Settlements {
             Settlement::Reject | Settlement::Skip => {
                 backlog.move_to_dead_letters(services, key, message, FailureReason::Rejected)
             }
+        }
+        if let Some(task) = requester_task {
+            backlog.pass_settled_entries(
+                services.store_mut(),
+                TaskStream::new((key.agent, task.id), key.sender),
+            );
         }
         SettleStatus::Confirmed
     }
