@@ -12,7 +12,7 @@ from driver import Driver
 from federation import Node, wait_until
 from proxy import LinkFaults, run_faulty_proxy
 
-# It exceeds the unread messages whose claims a reply queue holds.
+# More than the libraries of version 0.3 could leave unread.
 BACKLOG_COUNT = 4100
 
 
@@ -89,7 +89,7 @@ def test_resumed_task_yields_the_unread_updates(
     assert [text for _, text in updates] == ["1", "2", "3", "done"]
 
 
-def test_resumed_task_survives_a_lost_lease(
+def test_resumed_task_survives_a_lost_connection(
     alice_node: Node, bob_node: Node, start_driver: Callable[..., Driver]
 ) -> None:
     requester = open_task(alice_node, address := bob_node.create_agent("bob"), "job")
@@ -102,7 +102,7 @@ def test_resumed_task_survives_a_lost_lease(
         faults.is_down = True
         alice.run_command("resume")
         task.send_update("2", "working")
-        wait_until(lambda: not requester.get_details()["has_owner"])
+        wait_until(lambda: requester.get_details()["entry_count"] == 3)
         task.send_update("3", "working")
         faults.is_down = False
         alice.wait_for_records("update", 4)
@@ -129,17 +129,16 @@ def test_canceled_task_is_reported_as_canceled(alice: Driver, bob_node: Node) ->
     assert alice.take_result() == [["canceled", "withdrawn"]]
 
 
-def test_result_follows_more_unread_updates_than_the_buffer_holds(
-    alice: Driver, alice_node: Node
-) -> None:
+def test_result_follows_a_large_backlog_of_unread_updates(alice: Driver, alice_node: Node) -> None:
     alice.start_command("wait_for_result", to=alice_node.create_agent("bob"), text="job")
     task = accept_task(alice_node)
     for _ in range(17):
         task.send_update("x" * (16 << 20))
     result_id = task.send_update("done", "completed")
-    wait_until(lambda: task.get_outcome(result_id)["state"] != "pending")
+    assert RemoteTask(alice_node, "alice", task.id).wait_for_result() == "done"
     alice.start_command("resume")
     assert "done" in [alice.take_result(), alice.take_result()]
+    wait_until(lambda: task.get_outcome(result_id)["state"] == "delivered")
 
 
 def test_calls_with_one_key_all_get_the_answer(alice: Driver, bob: Driver) -> None:
@@ -440,7 +439,7 @@ def test_redelivered_task_gets_a_large_backlog_of_input(
     wait_until(lambda: task.get_details()["state"] == "working")
     task.send_updates(BACKLOG_COUNT)
     worker_side = RemoteTask(bob_node, "bob", task.id)
-    wait_until(lambda: worker_side.get_details()["claimed_count"] == BACKLOG_COUNT + 2)
+    wait_until(lambda: worker_side.get_details()["unread_count"] == BACKLOG_COUNT + 1)
     path = f"/v1/agents/alice/messages/{unread_id}/outcome?wait_ms=5000"
     assert bob_node.call_api("GET", path)["state"] == "pending"
     bob.kill()
@@ -450,7 +449,7 @@ def test_redelivered_task_gets_a_large_backlog_of_input(
     assert task.wait_for_result() == "read,unread"
 
 
-def test_resumed_task_reports_evicted_updates(
+def test_resumed_task_yields_a_large_backlog_of_updates(
     alice: Driver, alice_node: Node, start_driver: Callable[..., Driver]
 ) -> None:
     alice.start_task(address := alice_node.create_agent("bob"), "job", pauses=True)
@@ -458,13 +457,15 @@ def test_resumed_task_reports_evicted_updates(
     task.send_updates(BACKLOG_COUNT)
     task.send_update("done", "completed")
     requester = RemoteTask(alice_node, "alice", task.id)
-    wait_until(lambda: requester.get_details().get("evicted_count"))
+    wait_until(lambda: requester.get_details()["read_index"] == 1)
+    requester.wait_for_result()
     alice.kill()
     successor = start_driver("alice", alice_node.environment)
-    assert successor.run_task(address, "", task_id=task.id) == {"code": "not_found"}
+    updates = successor.run_task(address, "", task_id=task.id)
+    assert [text for _, text in updates] == ["later"] * (BACKLOG_COUNT - 1) + ["done"]
 
 
-def test_resumed_task_reports_expired_updates(alice: Driver, alice_node: Node) -> None:
+def test_resumed_task_yields_expired_updates(alice: Driver, alice_node: Node) -> None:
     configuration = alice_node.directory / "node.toml"
     configuration.write_text('message_ttl = "5s"\n' + configuration.read_text())
     alice_node.kill()
@@ -476,5 +477,6 @@ def test_resumed_task_reports_expired_updates(alice: Driver, alice_node: Node) -
     task.send_update("done", "completed")
     wait_until(lambda: requester.get_details()["state"] == "completed")
     wait_until(lambda: requester.get_details()["unread_count"] == 0)
-    assert alice.run_task(address, "", task_id=task.id) == {"code": "not_found"}
+    updates = alice.run_task(address, "", task_id=task.id)
+    assert updates == [["working", "expired"], ["completed", "done"]]
     assert requester.get_details()["expired_count"] == 1

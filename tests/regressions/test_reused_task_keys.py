@@ -126,7 +126,7 @@ def test_canceled_task_does_not_start_after_a_late_handler(cluster, second_key):
     first = node.open_task("alice", address, "first", 10_000, idempotency_key="job")
     wait_until(lambda: started_texts, "the first handler")
     node.update_task("alice", first, "", state="canceled")
-    wait_until(lambda: peer.get_task("bob", first)["claimed_count"], "the cancellation")
+    wait_until(lambda: peer.get_task("bob", first)["state"] == "canceled", "the cancellation")
     time.sleep(11)
     advance_clocks(cluster, KEY_RETENTION_SECONDS + 10)
     second = node.open_task("alice", address, "second", idempotency_key=second_key)
@@ -138,14 +138,22 @@ def test_canceled_task_does_not_start_after_a_late_handler(cluster, second_key):
 
 
 @pytest.mark.parametrize("second_key", ["job", "other"])
-def test_owner_of_the_earlier_task_does_not_get_the_next_tasks_question(cluster, second_key):
+@pytest.mark.parametrize("owner", ["library", "consumer"])
+def test_owner_of_the_earlier_task_does_not_get_the_next_tasks_question(cluster, second_key, owner):
     node, peer, address = start_pair(cluster, clock_offset_file="clock-offset")
     first = node.open_task("alice", address, "first", 60_000, idempotency_key="job")
     receive_request(peer)
-    open_library_agent(node, "alice").resume_task(first["id"])
+    if owner == "library":
+        open_library_agent(node, "alice").resume_task(first["id"])
+    else:
+        node.call_api(f"/v1/agents/alice/tasks/{first['id']}/owner", {"consumer": "owner"})
     peer.update_task("bob", first, "result", state="completed")
-    wait_until(lambda: node.get_task("alice", first)["claimed_count"], "the claim of the result")
-    advance_clocks(cluster, KEY_RETENTION_SECONDS + 70)
+    assert node.get_task("alice", first, 30_000)["state"] == "completed"
+    # The step of the clock restarts the node, which then awaits a poll of the claim's consumer.
+    for seconds in [KEY_RETENTION_SECONDS + 70, 0]:
+        if owner == "consumer":
+            assert node.poll_inbox("owner", 30_000, queue="other", lease_ms=3_600_000)["messages"]
+        advance_clocks(cluster, seconds)
     second = node.open_task("alice", address, "second", idempotency_key=second_key)
     assert (first["id"] == second["id"]) == (second_key == "job")
     receive_request(peer)

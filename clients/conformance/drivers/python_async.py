@@ -84,6 +84,14 @@ async def run_command(
                     if update.payload == "twice":
                         await task.send_update("addendum")
             return updates
+        case "read_transcript":
+            task = await agent.resume_task(command["task_id"], index=command.get("index"))
+            task.allows_restarts = command.get("allows_restarts", False)
+            while not task.is_finished:
+                try:
+                    records.record_entry(await anext(task))
+                except zoweave.ZoweaveError as error:
+                    records.record_read_error(error)
         case "submit":
             await asyncio.gather(
                 *(
@@ -146,6 +154,18 @@ async def handle_task(
             await asyncio.gather(
                 *(task.send_update(str(index), state="working") for index in range(50))
             )
+            return "done"
+        case "write":
+            for index in range(500):
+                await task.write(f"{index},")
+                if index == 249:
+                    await task.send_update("|")
+                    await resumed.wait()
+            return "done"
+        case "flood":
+            for index in range(40):
+                await task.write("x" * (1 << 20))
+                records.print_record("written", index)
             return "done"
         case "ask" | "listen":
             await task.send_update(

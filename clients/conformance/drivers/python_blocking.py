@@ -82,6 +82,16 @@ def run_command(client: zoweave.Client, agent: zoweave.Agent, command: dict[str,
                     if update.payload == "twice":
                         task.send_update("addendum")
             return updates
+        case "read_transcript":
+            task = agent.resume_task(command["task_id"], index=command.get("index"))
+            task.allows_restarts = command.get("allows_restarts", False)
+            while True:
+                try:
+                    for update in task:
+                        records.record_entry(update)
+                    break
+                except zoweave.ZoweaveError as error:
+                    records.record_read_error(error)
         case "submit":
             for call in command["calls"]:
                 start_call = agent.open_task if call["is_task"] else agent.submit
@@ -140,6 +150,18 @@ def handle_task(agent: zoweave.Agent, request: zoweave.Message, task: zoweave.Ta
         case "stream":
             for index in range(50):
                 task.send_update(str(index), state="working")
+            return "done"
+        case "write":
+            for index in range(500):
+                task.write(f"{index},")
+                if index == 249:
+                    task.send_update("|")
+                    resumed.wait()
+            return "done"
+        case "flood":
+            for index in range(40):
+                task.write("x" * (1 << 20))
+                records.print_record("written", index)
             return "done"
         case "ask" | "listen":
             task.send_update(

@@ -68,6 +68,21 @@ def record_update(update: zoweave.Message) -> None:
     print_record("update", update.task_state)
 
 
+def record_read_error(error: zoweave.ZoweaveError) -> None:
+    """Raises error, unless the next read continues after it."""
+    if isinstance(error, zoweave.TaskRestartedError):
+        print_record("entry", "restart")
+    elif isinstance(error, zoweave.ApiError) and error.code == "not_found":
+        print_record("entry", "gap")
+    else:
+        raise error
+
+
+def record_entry(update: zoweave.Message) -> None:
+    text = update.payload
+    print_record("entry", [update.index, update.attempt, text if len(text) < 10_000 else len(text)])
+
+
 def record_handler_run(message: zoweave.Message) -> None:
     record_start(message)
     payload = message.payload

@@ -11,6 +11,7 @@ import {
   type Message,
   type Task,
   TaskError,
+  TaskRestartedError,
   UnconfirmedError,
 } from "zoweave";
 
@@ -39,6 +40,7 @@ type Command =
       awaits_resume: boolean;
       pauses: boolean;
     }
+  | { command: "read_transcript"; task_id: string; index?: number; allows_restarts?: boolean }
   | { command: "submit"; calls: Call[] }
   | { command: "cancel_tasks"; to: string; count: number }
   | { command: "list_queues" | "list_dead_letters" | "cancel_messages" }
@@ -119,6 +121,14 @@ async function runCommand(command: Command): Promise<unknown> {
       }
       return updates;
     }
+    case "read_transcript": {
+      const task = await agent.resumeTask(command.task_id, { index: command.index });
+      task.allowsRestarts = command.allows_restarts ?? false;
+      while (!task.isFinished) {
+        printRecord("entry", await task.receiveUpdate().then(describeEntry, describeReadError));
+      }
+      return null;
+    }
     case "submit":
       await Promise.all(
         command.calls.map(({ to, text, is_task, headers }) =>
@@ -197,6 +207,18 @@ async function handleTask(request: Message, task: Task): Promise<unknown> {
         Array.from({ length: 50 }, (_, index) => task.sendUpdate(`${index}`, "working")),
       );
       return "done";
+    case "write":
+      for (let index = 0; index < 500; index++) {
+        await task.write(`${index},`);
+        if (index === 249) await Promise.all([task.sendUpdate("|"), resumed]);
+      }
+      return "done";
+    case "flood":
+      for (let index = 0; index < 40; index++) {
+        await task.write("x".repeat(1 << 20));
+        printRecord("written", index);
+      }
+      return "done";
     case "ask":
     case "listen": {
       await task.sendUpdate("question", request.payload === "ask" ? "input_required" : "working");
@@ -247,6 +269,18 @@ function decodePayload({ text, json, base64 }: Payload): unknown {
 function encodePayload({ payload }: Message): Payload {
   if (payload instanceof Uint8Array) return { base64: Buffer.from(payload).toString("base64") };
   return typeof payload === "string" ? { text: payload } : { json: payload };
+}
+
+function describeEntry(update?: Message): unknown {
+  const text = update?.payload as string;
+  return [update?.index, update?.attempt, text.length < 10_000 ? text : text.length];
+}
+
+/** Throws `error`, unless the next read continues after it. */
+function describeReadError(error: Error): string {
+  if (error instanceof TaskRestartedError) return "restart";
+  if (error instanceof ApiError && error.code === "not_found") return "gap";
+  throw error;
 }
 
 function describeError(error: Error): object {

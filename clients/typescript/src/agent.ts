@@ -3,6 +3,7 @@
 import { Consumer, type ConsumerOptions } from "./consumer.js";
 import { ApiError, ReplyTimeoutError, throwAsSubmitted } from "./errors.js";
 import type { LeaseKeeper } from "./lease.js";
+import { generateName } from "./names.js";
 import { ReplyQueue, type ReplyRoute } from "./replies.js";
 import { Sender } from "./sender.js";
 import { type ServeOptions, Server } from "./server.js";
@@ -20,6 +21,7 @@ import {
   type PendingMessageJson,
   type QueueInfo,
   type QueueJson,
+  type ResumeOptions,
   type SendOptions,
   type TaskOptions,
 } from "./types.js";
@@ -35,6 +37,8 @@ export class Agent {
   readonly address: string;
   readonly #sender: Sender;
   readonly #replies: ReplyQueue;
+  /** No consumer polls it. It tells the tasks of this handle from those that it must resume. */
+  readonly #taskQueue = generateName();
   readonly #createConsumer: (options: ConsumerOptions) => Consumer;
   readonly #servers: Server[] = [];
   /** The send ids of the last listing, by message id and this handle's send id at that time. */
@@ -114,26 +118,22 @@ export class Agent {
   }
 
   /** With the `idempotencyKey` of an earlier call, it resumes that call's task. */
-  openTask(to: string, payload: unknown, options: TaskOptions = {}): Promise<Task> {
-    return this.#replies.expectRoute(async () => {
-      const task = await this.#sender.submitTask(to, payload, options, this.#replies.name);
-      const isNew = task.state === "submitted" && task.queue === this.#replies.name;
-      if (options.idempotencyKey && !isNew) return this.resumeTask(task.id).catch(throwAsSubmitted);
-      return new Task(this.#sender, this.#replies.addTaskRoute(task));
-    });
+  async openTask(to: string, payload: unknown, options: TaskOptions = {}): Promise<Task> {
+    const info = await this.#sender.submitTask(to, payload, options, this.#taskQueue);
+    const isNew = info.state === "submitted" && info.queue === this.#taskQueue;
+    if (!options.idempotencyKey || isNew) return Task.fromOpening(this.#sender, info);
+    return this.resumeTask(info.id, { requestSendId: info.request_send_id }).catch(
+      throwAsSubmitted,
+    );
   }
 
   /**
-   * Takes over a task that another handle or an earlier process opened. The handle yields the
-   * unread updates, and the open question or the result even if it was read before.
+   * Takes over a task that another handle or an earlier process opened. The handle yields the updates
+   * from `index` on. It also yields the open question or the result if that precedes them.
    */
-  resumeTask(taskId: string): Promise<Task> {
-    return this.#replies.expectRoute(async () => {
-      const id = taskId.trim().toLowerCase();
-      const task = await this.#sender.setTaskOwner(id, this.#replies.consumer.id);
-      this.#sender.tracker.forgetEnding(`task/${task.id}`);
-      return new Task(this.#sender, this.#replies.addTaskRoute(task), { isResumed: true });
-    });
+  async resumeTask(taskId: string, { index, requestSendId }: ResumeOptions = {}): Promise<Task> {
+    const details = await this.#sender.takeOverTask(taskId.trim().toLowerCase(), requestSendId);
+    return Task.fromDetails(this.#sender, details, index);
   }
 
   /** Returns the backlog of this agent's queues, the one with the oldest message first. */
@@ -176,7 +176,7 @@ export class Agent {
   /** @internal */
   async close(): Promise<void> {
     await this.#sender.waitUntilEmpty();
-    await this.#replies.close();
+    await Promise.all([this.#sender.transcripts.close(), this.#replies.close()]);
   }
 
   async #fetchReply(

@@ -5,6 +5,8 @@ import type { Duplex } from "node:stream";
 const STREAMED_PATHS = new Set([
   "/v1/inbox",
   "/v1/inbox/acknowledge",
+  "/v1/transcripts",
+  "/v1/transcripts/acknowledge",
   "/v1/events",
   "/v1/batch/submissions",
 ]);

@@ -37,7 +37,7 @@ export interface ConsumerOptions {
   redeliverDelayMs?: number;
 }
 
-export type Settlement = "acknowledge" | "release" | "reject" | "evict";
+export type Settlement = "acknowledge" | "release" | "reject";
 type Key = Pick<MessageJson, "agent" | "sender" | "id" | "send_id" | "restart_count">;
 
 export class Consumer {
@@ -55,14 +55,12 @@ export class Consumer {
     acknowledge: [],
     release: [],
     reject: [],
-    evict: [],
   };
   readonly #settling = new Set<Promise<void>>();
   readonly #postedCounts: Record<Settlement, number> = {
     acknowledge: 0,
     release: 0,
     reject: 0,
-    evict: 0,
   };
   /** Aborted if a settlement fails. The consumer then releases nothing, since a handler has run. */
   readonly #failure = new AbortController();
@@ -151,6 +149,7 @@ export class Consumer {
       agents: [this.agent],
       queue,
       redeliver,
+      use_transcripts: true,
       max_attempts: maxAttempts,
       redeliver_delay_ms: redeliverDelayMs,
       lease_ms: this.#leaseMs,

@@ -85,6 +85,16 @@ export class TaskError extends ZoweaveError {
   }
 }
 
+/**
+ * The worker has started a further attempt, which may repeat the output that was read so far.
+ * Discard that output and read on, or set the task's `allowsRestarts`.
+ */
+export class TaskRestartedError extends ZoweaveError {
+  constructor(readonly taskId: string) {
+    super(`the worker has restarted task ${taskId}; discard its earlier output and read again`);
+  }
+}
+
 /** Throws the error of a call after a submission, whose refusal does not undo that submission. */
 export function throwAsSubmitted(error: unknown): never {
   const isRefusal =

@@ -9,6 +9,7 @@ export {
   NodeConnectionError,
   ReplyTimeoutError,
   TaskError,
+  TaskRestartedError,
   UnconfirmedError,
   ZoweaveError,
 } from "./errors.js";
@@ -22,6 +23,7 @@ export type {
   Notice,
   PendingMessage,
   QueueInfo,
+  ResumeOptions,
   SendOptions,
   TaskContext,
   TaskOptions,

@@ -1,5 +1,5 @@
 /**
- * A queue that only one agent handle reads, for its requests' replies and its tasks' updates.
+ * A queue that only one agent handle reads, for the replies to its requests.
  *
  * A message can overtake the response that tells its call the id to await. One with no route is
  * therefore kept until the calls that were open at its arrival have ended. Others pass it.
@@ -8,9 +8,8 @@
 import type { Consumer, ConsumerOptions } from "./consumer.js";
 import { ClosedError } from "./errors.js";
 import { generateName } from "./names.js";
-import { type Route, Router } from "./router.js";
 import { MAX_BATCH_ITEMS } from "./transport.js";
-import type { Message, Subject, TaskJson } from "./types.js";
+import type { Message } from "./types.js";
 
 const MAX_ATTEMPTS = 2 ** 32 - 1;
 
@@ -45,15 +44,14 @@ export class ReplyRoute {
 export class ReplyQueue {
   readonly name = generateName();
   readonly consumer: Consumer;
-  readonly #router: Router;
   readonly #stop = new AbortController();
   /** By the request's id, and by its idempotency key. */
   readonly #replyRoutes = new Map<string, ReplyRoute>();
   readonly #keyedRoutes = new Map<string | undefined, ReplyRoute>();
   #callCount = 0;
   readonly #openCalls = new Set<number>();
-  /** Each message has `#callCount` at its arrival. */
-  readonly #unrouted = new Map<Subject, { callCount: number; message: Message }[]>();
+  /** By the request's id. Each message has `#callCount` at its arrival. */
+  readonly #unrouted = new Map<string, { callCount: number; message: Message }[]>();
   #polling?: Promise<void>;
 
   constructor(createConsumer: (options: ConsumerOptions) => Consumer) {
@@ -65,7 +63,6 @@ export class ReplyQueue {
       maxAttempts: MAX_ATTEMPTS,
       redeliverDelayMs: 0,
     });
-    this.#router = new Router(this.consumer);
   }
 
   /** Runs a call that may add a route. */
@@ -108,19 +105,12 @@ export class ReplyQueue {
     if (route.callCount === 0) return;
     route.messageId = messageId;
     this.#replyRoutes.set(messageId, route);
-    this.#handleUnroutedMessages(`message/${messageId}`, callNumber);
-  }
-
-  addTaskRoute(fields: TaskJson): Route {
-    const { id, deadline = 0, request_send_id, expired_count = 0, evicted_count = 0 } = fields;
-    // An earlier deadline belongs to an earlier task with the same idempotency key.
-    this.#router.settleTask(id, "acknowledge", ({ task }) => task!.deadline < deadline);
-    const route = this.#router.addRoute(id, fields.deadline);
-    route.requestSendId = request_send_id;
-    route.expiredCount = expired_count;
-    route.unreportedCount = expired_count + evicted_count;
-    this.#handleUnroutedMessages(`task/${id}`);
-    return route;
+    for (const { callCount, message } of this.#unrouted.get(messageId) ?? []) {
+      // A reply that preceded the call may answer an earlier request with the same key.
+      if (callCount < callNumber) this.consumer.settleMessage(message, "reject");
+      else this.#handleMessage(message);
+    }
+    this.#unrouted.delete(messageId);
   }
 
   async close(): Promise<void> {
@@ -129,7 +119,6 @@ export class ReplyQueue {
     this.#failRoutes(new ClosedError());
     await this.#polling;
     this.#unrouted.clear();
-    this.#router.discardMessages();
     if (isRunning) await this.consumer.close();
   }
 
@@ -140,46 +129,28 @@ export class ReplyQueue {
     }
   }
 
-  #handleUnroutedMessages(subject: Subject, callNumber = 0): void {
-    const entries = this.#unrouted.get(subject) ?? [];
-    this.#unrouted.delete(subject);
-    for (const { callCount, message } of entries) {
-      // A reply that preceded the call may answer an earlier request with the same key.
-      if (callCount < callNumber) this.consumer.settleMessage(message, "reject");
-      else this.#handleMessage(message);
-    }
-  }
-
   #handleMessage(message: Message): void {
-    const { task, replyTo = "" } = message;
-    if (task && this.#router.listRoutes(task.id).length > 0) {
-      return this.#router.routeMessage(task.id, message);
-    }
-    const route = task ? undefined : this.#replyRoutes.get(replyTo);
+    const { replyTo = "" } = message;
+    const route = this.#replyRoutes.get(replyTo);
     if (route) {
       route.addReply(message);
       return this.consumer.settleMessage(message, "acknowledge");
     }
-    const subject: Subject = task ? `task/${task.id}` : `message/${replyTo}`;
-    const entries = this.#unrouted.get(subject) ?? [];
+    const entries = this.#unrouted.get(replyTo) ?? [];
     entries.push({ callCount: this.#callCount, message });
-    this.#unrouted.set(subject, entries);
+    this.#unrouted.set(replyTo, entries);
   }
 
   #settleUnexpectedMessages(): void {
-    for (const [subject, entries] of this.#unrouted) {
+    for (const [requestId, entries] of this.#unrouted) {
       const [oldestCall = Infinity] = this.#openCalls;
       if (entries[0]!.callCount >= oldestCall) return;
-      this.#unrouted.delete(subject);
-      for (const { message } of entries) {
-        if (message.task) this.#router.routeMessage(message.task.id, message);
-        else this.consumer.settleMessage(message, "reject");
-      }
+      this.#unrouted.delete(requestId);
+      for (const { message } of entries) this.consumer.settleMessage(message, "reject");
     }
   }
 
   #failRoutes(error: Error): void {
-    this.#router.failRoutes(error);
     for (const route of this.#replyRoutes.values()) route.setError(error);
   }
 }

@@ -2,6 +2,7 @@
 
 import { Batcher } from "./batcher.js";
 import { Tracker } from "./tracker.js";
+import { TranscriptReader } from "./transcripts.js";
 import type { Transport } from "./transport.js";
 import {
   computeLifetimeMs,
@@ -14,10 +15,13 @@ import {
   type TaskJson,
   type TaskOptions,
 } from "./types.js";
+import type { ChunkWriter } from "./writer.js";
 
 /** Each submit method resolves once the node has stored the item durably. */
 export class Sender {
   readonly tracker: Tracker;
+  readonly transcripts: TranscriptReader;
+  readonly activeWriters = new Set<ChunkWriter>();
   readonly #batcher: Batcher;
 
   constructor(
@@ -25,6 +29,7 @@ export class Sender {
     readonly agent: string,
   ) {
     this.tracker = new Tracker(transport, agent);
+    this.transcripts = new TranscriptReader(transport);
     this.#batcher = new Batcher(transport, agent);
   }
 
@@ -80,11 +85,11 @@ export class Sender {
       timeout_ms: options.timeoutMs,
       queue: options.queue,
       reply_queue: replyQueue,
+      use_transcript: true,
     };
     const wrapRequest = (encoded: string) => `{"task":${encoded}}`;
     const submission = { request, wrapRequest, target: formatTarget(to, options) };
     const { task } = (await this.#batcher.submitItem(submission, options)) as TaskChangeJson;
-    if (options.idempotencyKey) this.tracker.forgetEnding(`task/${task.id}`);
     return task;
   }
 
@@ -99,17 +104,17 @@ export class Sender {
       `{"task_update":{"task":"${taskId}","request":${encoded}}}`;
     const submission = { request, wrapRequest, target: taskId, retryTimeoutMs };
     const { message } = (await this.#batcher.submitItem(submission, options)) as TaskChangeJson;
-    if (options.idempotencyKey) this.tracker.recordKeyedSend(message);
     return message.id;
   }
 
-  setTaskOwner(taskId: string, consumer: string): Promise<TaskJson> {
+  takeOverTask(taskId: string, requestSendId?: string): Promise<TaskJson> {
     const path = `/v1/agents/${this.agent}/tasks/${encodeURIComponent(taskId)}/owner`;
-    return this.transport.retryRequest("POST", path, { consumer });
+    return this.transport.retryRequest("POST", path, { request_send_id: requestSendId });
   }
 
-  waitUntilEmpty(): Promise<void> {
-    return this.#batcher.waitUntilEmpty();
+  async waitUntilEmpty(): Promise<void> {
+    await Promise.all([...this.activeWriters].map((writer) => writer.close()));
+    await this.#batcher.waitUntilEmpty();
   }
 }
 

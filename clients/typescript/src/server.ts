@@ -1,8 +1,7 @@
 /** Runs an application's handlers, once per message and once per task. */
 
-import type { Consumer, ConsumerOptions, Settlement } from "./consumer.js";
+import type { Consumer, ConsumerOptions } from "./consumer.js";
 import { ApiError, unwrapError, ZoweaveError } from "./errors.js";
-import { Router } from "./router.js";
 import type { Sender } from "./sender.js";
 import { Task } from "./task.js";
 import type { Message } from "./types.js";
@@ -27,11 +26,8 @@ export class Server {
   readonly #sender: Sender;
   readonly #options: ServeOptions;
   readonly #consumer: Consumer;
-  readonly #router: Router;
   /** The node's limit does not count a handler whose claim it has lost, as in a restore. */
   readonly #waiting: { message: Message; task?: Task }[] = [];
-  readonly #tasks = new Map<string, Task>();
-  readonly #releasedTaskIds = new Set<string>();
   readonly #handlers = new Set<Promise<void>>();
   readonly #stop = new AbortController();
 
@@ -40,7 +36,6 @@ export class Server {
     this.#sender = sender;
     this.#options = options;
     this.#consumer = consumer;
-    this.#router = new Router(consumer);
     this.closed = this.#runUntilClosed();
   }
 
@@ -54,11 +49,10 @@ export class Server {
   async #runUntilClosed(): Promise<void> {
     await this.#dispatchMessages(this.#stop.signal).catch((error: Error) => {
       this.#waiting.length = 0;
-      this.#router.failRoutes(error);
       throw error;
     });
     if (this.#handlers.size > 0) {
-      // With a limit of 0, the running handlers still get their tasks' messages.
+      // A poll with a limit of 0 keeps the running handlers' claims from holding back other messages.
       const draining = new AbortController();
       const handlers = Promise.allSettled(this.#handlers).then(() => draining.abort());
       await Promise.all([this.#dispatchMessages(draining.signal, 0), handlers]);
@@ -77,20 +71,11 @@ export class Server {
     if (!context) {
       this.#waiting.push({ message });
     } else if (context.state === "submitted") {
-      this.#tasks.get(context.id)?.markAsSuperseded();
-      this.#router.removeRoutes(context.id);
-      this.#sender.tracker.forgetEnding(`task/${context.id}`);
-      const task = new Task(this.#sender, this.#router.addRoute(context.id), { request: message });
-      this.#tasks.set(task.id, task);
-      this.#waiting.push({ message, task });
-    } else if (this.#tasks.has(context.id)) {
-      this.#router.routeInput(context.id, message);
-    } else if (context.state === "canceled") {
-      this.#consumer.settleMessage(message, "acknowledge");
+      this.#waiting.push({ message, task: Task.fromRequest(this.#sender, context.id, message) });
     } else {
-      // Input for a handler that no longer runs is rejected, which fails an open task.
-      const isReleased = this.#releasedTaskIds.has(context.id);
-      this.#consumer.settleMessage(message, isReleased ? "release" : "reject");
+      // Another consumer has left this task. Rejecting its input fails it, if it is open.
+      const isInput = context.state !== "canceled";
+      this.#consumer.settleMessage(message, isInput ? "reject" : "acknowledge");
     }
     this.#startWaitingHandlers();
   }
@@ -106,9 +91,6 @@ export class Server {
         this.#trackHandler(
           task ? this.#runTaskHandler(message, task) : this.#runMessageHandler(message),
         );
-      } else if (task) {
-        this.#releasedTaskIds.add(task.id);
-        this.#settleTask(message, task, "release");
       } else {
         this.#consumer.settleMessage(message, "release");
       }
@@ -121,13 +103,6 @@ export class Server {
       this.#handlers.delete(handler);
       this.#startWaitingHandlers();
     });
-  }
-
-  #settleTask(request: Message, task: Task, settlement: Settlement): void {
-    this.#consumer.settleMessage(request, settlement);
-    if (this.#tasks.get(task.id) !== task) return;
-    this.#tasks.delete(task.id);
-    task.settleUnreadMessages();
   }
 
   async #runMessageHandler(message: Message): Promise<void> {
@@ -161,11 +136,12 @@ export class Server {
       const code = error instanceof ApiError ? error.code : undefined;
       const isInterrupted = task.signal.aborted || (code === "task_ended" && task.hasEnded);
       const reason = code === "too_large" ? code : "handler_error";
+      await task.flush().catch(() => {});
       if (!task.hasEnded) await task.submitUpdate({ state: "failed", reason }).catch(onError);
       if (!isInterrupted) onError(error);
     } finally {
       // A rejection makes the node fail a task that would stay open without a handler.
-      this.#settleTask(request, task, task.hasEnded ? "acknowledge" : "reject");
+      this.#consumer.settleMessage(request, task.hasEnded ? "acknowledge" : "reject");
     }
   }
 }

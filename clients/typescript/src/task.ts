@@ -1,8 +1,8 @@
-/** One side of a task. */
+/** One side of a task: a cursor over its transcript, which the node keeps. */
 
-import { ApiError, TaskError, unwrapError } from "./errors.js";
-import type { Route } from "./router.js";
+import { ApiError, ClosedError, TaskError, TaskRestartedError, unwrapError } from "./errors.js";
 import type { Sender } from "./sender.js";
+import type { Cursor, EntryFilter, PageJson } from "./transcripts.js";
 import {
   computeLifetimeMs,
   decodeMessage,
@@ -11,62 +11,79 @@ import {
   type Message,
   type SendOptions,
   type SubmitOptions,
+  type TaskJson,
   type TaskState,
 } from "./types.js";
+import { ChunkWriter } from "./writer.js";
 
-/** The time between a waiting reader's queries: while a message is due, and otherwise. */
-const DUE_QUERY_DELAY_MS = 1000;
-const IDLE_QUERY_DELAY_MS = 5000;
-/** Further deferred input counts toward the limit of kept claims, beyond which the task fails. */
-const MAX_DEFERRED_COUNT = 64;
-
-/** How a handle was created. `request` is present for a worker. */
-interface Origin {
-  request?: Message;
-  isResumed?: boolean;
-}
+/** When a worker starts to watch for its task's end. A shorter task saves that call. */
+const WATCH_DELAY_MS = 10;
+/** The most pages, of about 4 MiB each, that an idle handle fetches at its task's deadline. */
+const MAX_PREFETCHED_PAGE_COUNT = 64;
+/** Any other reason means that a node ended the task. */
+const WORKER_REASONS = ["handler_error", "too_large"];
 
 /** The requester's or the worker's handle of a task. Iterate over it for the peer's messages. */
 export class Task {
-  readonly #sender: Sender;
-  readonly #route: Route;
-  readonly #interruption = new AbortController();
-  /** Set before this side submits a terminal state, whose event can overtake the response. */
-  #isFinishing = false;
-  #isFinished = false;
-  #isSuperseded = false;
-  readonly #origin: Origin;
-  readonly #retryDeadline: number;
-  /** The time at which a waiting reader queries the node. */
-  #queryTime: number;
-  #questionId?: string;
-  #hasReadQuestion = false;
-  readonly #askedIds = new Set<string>();
-  /** The size of `#askedIds` when this side last read an answer. */
-  #answeredCount = 0;
-  readonly #answeredIds = new Set<string>();
-  /** Whether the last answer that arrived was to an earlier attempt or an answered question. */
-  #hasSkippedAnswer: boolean;
-  /** The input that followed a skipped answer. It waits while this attempt awaits an answer. */
-  readonly #deferredInputs: Message[] = [];
-  #unconfirmedQuestionCount = 0;
-  readonly #retainedIds = new Set<string>();
   readonly id: string;
+  /** Distinguishes the tasks that share `id` because an idempotency key was used again. */
+  readonly requestSendId?: string;
+  /** Iteration continues with a worker's next attempt instead of throwing `TaskRestartedError`. */
+  allowsRestarts = false;
   /** @internal The node has reported the task's end. */
   hasEnded = false;
+  readonly #sender: Sender;
+  readonly #cursor: Cursor;
+  readonly #interruption = new AbortController();
+  /** The index of the next page. Absent for the first unacknowledged entry. */
+  #nextIndex?: number;
+  /** The entries that were read since the last update. Without it, the node chooses the question. */
+  #readRange?: { start: number; end: number };
+  /** Each error precedes the messages of its page. */
+  readonly #unread: (Message | Error)[] = [];
+  #end?: PageJson["end"];
+  /** The terminal state that this side has submitted. The task's end can overtake the response. */
+  #finalState?: TaskState;
+  #isFinished = false;
+  #retryDeadline = 0;
+  /** The task's deadline, and the timer of the prefetch that starts then. */
+  #deadline = Infinity;
+  #prefetchTimer?: NodeJS.Timeout;
+  #writer?: ChunkWriter;
+
+  private constructor(sender: Sender, id: string, requestSendId: string | undefined) {
+    this.id = id;
+    this.requestSendId = requestSendId;
+    this.#sender = sender;
+    this.#cursor = { agent: sender.agent, task: id, request_send_id: requestSendId };
+  }
 
   /** @internal */
-  constructor(sender: Sender, route: Route, origin: Origin = {}) {
-    this.id = route.taskId;
-    this.#sender = sender;
-    this.#route = route;
-    this.#origin = origin;
-    this.#hasSkippedAnswer = origin.request?.hasEarlierAnswer ?? false;
-    this.#queryTime = origin.isResumed ? 0 : Infinity;
-    this.#retryDeadline = origin.request
-      ? performance.now() + computeLifetimeMs(origin.request)
-      : 0;
-    void this.#watchEnd();
+  static fromOpening(sender: Sender, info: TaskJson): Task {
+    const task = new Task(sender, info.id, info.request_send_id);
+    [task.#nextIndex, task.#readRange] = [0, { start: 0, end: 0 }];
+    task.#schedulePrefetch(info.deadline);
+    return task;
+  }
+
+  /** @internal */
+  static fromDetails(sender: Sender, details: TaskJson, startIndex?: number): Task {
+    const index = startIndex ?? details.read_index ?? 0;
+    const task = new Task(sender, details.id, details.request_send_id);
+    task.#nextIndex = index;
+    const kept = details.result ?? details.question;
+    if (kept && (kept.index ?? 0) < index) task.#unread.push(decodeMessage(kept));
+    task.#schedulePrefetch(details.deadline);
+    return task;
+  }
+
+  /** @internal Returns the handle of one attempt. */
+  static fromRequest(sender: Sender, id: string, request: Message): Task {
+    const task = new Task(sender, id, request.requestSendId);
+    task.#cursor.attempt = request.attempt;
+    task.#retryDeadline = performance.now() + computeLifetimeMs(request);
+    setTimeout(() => void task.#watchEnd(), WATCH_DELAY_MS);
+    return task;
   }
 
   /** Aborted for a worker when the requester or a node ends the task. Its handler should return. */
@@ -81,30 +98,39 @@ export class Task {
 
   /**
    * Sends the peer a message, sets the task's state if given, and waits until it is durable.
-   * `replyTo` is the id of the question that it answers: by default, the last one that was read,
-   * unless this handle has answered it.
+   * `replyTo` is the id of the question that it answers: by default, the last one that was read
+   * since this handle's previous update.
    */
   async sendUpdate(
     payload: unknown,
     state?: TaskState,
     options: Pick<SendOptions, "headers" | "replyTo"> = {},
   ): Promise<void> {
-    // Only a resumed handle can answer a question that an earlier handle has read.
-    const knowsReadQuestions = this.#hasReadQuestion || !this.#origin.isResumed;
-    const request = {
-      state,
-      payload: encodePayload(payload),
-      reply_to: options.replyTo ?? this.#questionId,
-      is_follow_up: knowsReadQuestions && !(options.replyTo ?? this.#questionId),
-    };
-    const isAnswer = request.reply_to === this.#questionId;
-    if (isAnswer) this.#questionId = undefined;
-    try {
-      await this.submitUpdate(request, options);
-    } catch (error) {
-      if (isAnswer) this.#questionId ??= request.reply_to;
-      throw error;
-    }
+    const request = { state, payload: encodePayload(payload), reply_to: options.replyTo };
+    const submitUpdate = () => this.submitUpdate(request, options);
+    await (this.#writer && state !== "canceled"
+      ? this.#writer.runInOrder(submitUpdate)
+      : submitUpdate());
+  }
+
+  /**
+   * Adds `chunk` to the task's output, which the peer reads as updates without a state.
+   *
+   * Chunks are merged and sent in the background. It waits only while the peer is 16 MiB behind, or
+   * 1 MiB is unsent. If a chunk cannot be sent, each later write and update throws its error.
+   */
+  write(chunk: string | Uint8Array): Promise<void> {
+    this.#writer ??= new ChunkWriter(
+      (payload) => this.submitUpdate({ payload: encodePayload(payload) }),
+      (id) => this.#sender.tracker.waitForMessage(id),
+      this.#sender.activeWriters,
+    );
+    return this.#writer.write(chunk);
+  }
+
+  /** Waits until all written chunks are durable. */
+  async flush(): Promise<void> {
+    await this.#writer?.runInOrder(() => Promise.resolve());
   }
 
   cancel(): Promise<void> {
@@ -113,16 +139,16 @@ export class Task {
 
   /**
    * Returns the peer's next message, or nothing after a terminal state was sent or returned.
-   * Throws `TaskError` if a node ended the task, and `ApiError` once if updates have expired or
-   * were evicted.
+   * Throws `TaskError` if a node ended the task. Throws `ApiError` before a gap and
+   * `TaskRestartedError` before a worker's next attempt, and the next read then continues.
    */
   receiveUpdate(): Promise<Message | undefined> {
-    return this.#readMessage(false);
+    return this.#readMessage("all");
   }
 
   /** Skips the remaining updates and returns the last one. Throws `TaskError` unless completed. */
   async waitForResult(): Promise<Message> {
-    for (let message; (message = await this.#readMessage(true));) {
+    for (let message; (message = await this.#readMessage("result"));) {
       const state = message.task?.state;
       if (state === "completed") return message;
       if (state && isTerminal(state))
@@ -135,177 +161,117 @@ export class Task {
     for (let message; (message = await this.receiveUpdate());) yield message;
   }
 
-  /** @internal */
+  /** @internal Returns the id of the update's message. */
   async submitUpdate(
     request: { state?: TaskState; payload?: object; reason?: string; reply_to?: string },
     options: SubmitOptions = {},
-  ): Promise<void> {
-    this.#isFinishing ||= isTerminal(request.state);
-    if (isQuestion(request.state)) this.#unconfirmedQuestionCount++;
+  ): Promise<string> {
+    const [{ attempt, request_send_id }, readRange] = [this.#cursor, this.#readRange];
+    if (readRange) this.#readRange = { start: readRange.end, end: readRange.end };
+    if (isTerminal(request.state)) this.#finalState = request.state;
+    const update = { ...request, attempt, request_send_id, read_range: readRange };
     try {
       const timeoutMs = this.#retryDeadline - performance.now();
-      const origin = this.#origin.request;
-      const sendId = origin?.sendId ?? this.#route.requestSendId;
-      const update = { ...request, attempt: origin?.attempt, request_send_id: sendId };
       const id = await this.#sender.submitTaskUpdate(this.id, update, options, timeoutMs);
-      if (isQuestion(request.state)) this.#askedIds.add(id);
+      this.#recordState(request.state);
+      return id;
     } catch (error) {
+      if (readRange && this.#readRange) this.#readRange.start = readRange.start;
       const cause = unwrapError(error);
       this.hasEnded ||= cause instanceof ApiError && cause.code === "task_ended";
       throw error;
-    } finally {
-      if (isQuestion(request.state)) this.#unconfirmedQuestionCount--;
-      this.#route.wakeReaders();
     }
-    this.#recordState(request.state);
   }
 
-  /** @internal Interrupts the handler, because a later one of this server has the task's id. */
-  markAsSuperseded(): void {
-    this.settleUnreadMessages();
-    this.#isSuperseded = this.hasEnded = true;
-    this.#deferredInputs.length = 0;
-    this.#interruption.abort(new ApiError("task_ended", `a later handler has task ${this.id}`));
+  /** The node deletes a task soon after its deadline, but a handle can be read at any time. */
+  #schedulePrefetch(deadline: number): void {
+    this.#deadline = deadline;
+    const delayMs = Math.max(deadline - Date.now(), 0);
+    this.#prefetchTimer = setTimeout(Task.#startPrefetch, delayMs, new WeakRef(this)).unref();
   }
 
-  /** @internal The node fails the released input of an ended task as `task_ended`. */
-  settleUnreadMessages(): void {
-    if (this.#isSuperseded) return;
-    const isConsumed = ({ id, task }: Message) =>
-      !this.#origin.request || this.#retainedIds.has(id) || task?.state === "canceled";
-    this.#route.router.settleTask(this.id, "acknowledge", isConsumed);
-    this.#route.router.settleTask(this.id, "release");
-    this.#route.entries = [];
+  static #startPrefetch(this: void, reference: WeakRef<Task>): void {
+    const task = reference.deref();
+    if (task) task.#prefetchPages().catch(() => {});
   }
 
-  /** With `maySkip`, the task's last message does not wait for earlier ones. */
-  async #readMessage(maySkip: boolean): Promise<Message | undefined> {
-    const route = this.#route;
+  async #prefetchPages(): Promise<void> {
+    for (let count = 0; count < MAX_PREFETCHED_PAGE_COUNT && !this.#end; count++) {
+      await this.#fetchPage("all");
+    }
+  }
+
+  async #readMessage(filter: EntryFilter): Promise<Message | undefined> {
     while (!this.#isFinished) {
-      if (route.unreportedCount > 0 && !maySkip) {
-        const cause =
-          `${route.unreportedCount} updates of task ${this.id} have expired or were evicted by ` +
-          "an earlier reader; read again for the remaining ones";
-        route.unreportedCount = 0;
-        throw new ApiError("not_found", cause);
-      }
-      let message;
-      const queryDelayMs = this.#queryTime - performance.now();
-      if (!this.#isAwaitingAnswer() && (message = this.#deferredInputs.shift())) {
-        route.router.settleMessage(this.id, message, "acknowledge");
-      } else if (route.entries.length > 0) {
-        // An answer can overtake the response that tells the question's id.
-        if (this.#origin.request?.redelivered && this.#unconfirmedQuestionCount > 0) {
-          await route.waitForChange();
-        } else message = this.#takeMessage();
-      } else if (route.error && !(maySkip && route.hasOverflowed)) throw route.error;
-      else if (queryDelayMs > 0) await route.waitForChange(queryDelayMs);
-      else message = await this.#queryMessage(maySkip);
-      if (message && route.recordRead(message)) {
-        if (isQuestion(message.task?.state)) this.#questionId = message.id;
-        this.#hasReadQuestion ||= isQuestion(message.task?.state);
-        this.#recordState(message.task?.state);
-        return message;
-      }
+      if (this.#sender.transcripts.isClosed) throw new ClosedError();
+      const item = this.#unread.shift();
+      if (item instanceof Error) {
+        const isAllowed = this.allowsRestarts && item instanceof TaskRestartedError;
+        if (filter === "all" && !isAllowed) throw item;
+      } else if (item) {
+        this.#recordRead(item.index ?? 0, (item.index ?? 0) + 1);
+        this.#recordState(item.task?.state);
+        return item;
+      } else if (!this.#end) await this.#fetchPage(filter);
+      else if (this.#end.state === this.#finalState) break;
+      else throw new TaskError(this.id, this.#end.state, this.#end.reason);
     }
     return undefined;
   }
 
-  /**
-   * With `redeliver`, input that precedes a worker's first question stays claimed until the handler
-   * ends, so that the next attempt gets it too. That attempt asks again, and skips earlier answers.
-   */
-  #takeMessage(): Message | undefined {
-    const [{ request }, { router }] = [this.#origin, this.#route];
-    const message = this.#route.takeMessage();
-    const [{ replyTo }, hasAsked] = [message, this.#askedIds.size > 0];
-    if (request && router.consumer.options.redeliver && !hasAsked && !replyTo) {
-      this.#retainedIds.add(message.id);
-      this.#route.keepClaim(message, "evict");
-      return message;
+  async #fetchPage(filter: EntryFilter): Promise<void> {
+    const index = this.#nextIndex;
+    const page = await this.#readPage(index, filter);
+    // A concurrent call has added a page.
+    if (this.#nextIndex !== index || this.#end) return;
+    if (filter === "result" && index !== undefined) {
+      this.#recordRead(index, page.next_index - page.entries.length);
     }
-    const isForeign = hasAsked && replyTo && !this.#askedIds.has(replyTo);
-    const isSkipped = Boolean(request?.redelivered && isForeign);
-    const isRepeatedAnswer = this.#answeredIds.has(replyTo ?? "") && this.#isAwaitingAnswer();
-    this.#hasSkippedAnswer ||= isRepeatedAnswer;
-    if (replyTo && !isRepeatedAnswer) {
-      this.#hasSkippedAnswer = isSkipped;
-      // A skipped answer stays claimed, and is released with the unread input.
-      if (isSkipped) {
-        this.#route.keepClaim(message, "reject");
-        return undefined;
-      }
-      this.#answeredCount = this.#askedIds.size;
-      if (this.#askedIds.has(replyTo)) this.#answeredIds.add(replyTo);
-    } else if (this.#hasSkippedAnswer && this.#isAwaitingAnswer() && !message.task?.state) {
-      this.#deferredInputs.push(message);
-      if (this.#deferredInputs.length > MAX_DEFERRED_COUNT) {
-        this.#route.keepClaim(message, "reject");
-      }
-      return undefined;
+    if (page.lost_count) {
+      const cause = `${page.lost_count} updates of task ${this.id} are lost; read again for the remaining ones`;
+      this.#unread.push(new ApiError("not_found", cause));
     }
-    router.settleMessage(this.id, message, "acknowledge");
-    return message;
+    if (page.is_restart) this.#unread.push(new TaskRestartedError(this.id));
+    this.#unread.push(...page.entries.map(decodeMessage));
+    [this.#nextIndex, this.#end] = [page.next_index, page.end];
   }
 
-  #isAwaitingAnswer(): boolean {
-    return this.#unconfirmedQuestionCount > 0 || this.#answeredCount < this.#askedIds.size;
+  async #readPage(index: number | undefined, filter: EntryFilter): Promise<PageJson> {
+    try {
+      return await this.#sender.transcripts.readPage({ ...this.#cursor, index }, filter);
+    } catch (error) {
+      if (!(error instanceof ApiError && error.code === "not_found")) throw error;
+      // Only a restore erases a task before its deadline.
+      if (Date.now() <= this.#deadline) throw new TaskError(this.id, "failed", "restored");
+      throw new ApiError("task_ended", `the node has deleted task ${this.id}`);
+    }
   }
 
-  /** Returns the question or the result that the node keeps, unless updates precede it. */
-  async #queryMessage(maySkip: boolean): Promise<Message | undefined> {
-    const task = await this.#sender.tracker.fetchTask(this.id);
-    const ownSendId = this.#origin.request?.sendId ?? this.#route.requestSendId;
-    if (ownSendId && task.request_send_id && task.request_send_id !== ownSendId) {
-      const { deadline } = this.#route;
-      if (Number.isFinite(deadline) && (task.deadline ?? deadline) < deadline) {
-        // Only a restore brings back an earlier task with this id.
-        throw new TaskError(this.id, "failed", "restored");
-      }
-      throw new ApiError("task_ended", `a later task has the id ${this.id}`);
-    }
-    const newCount = (task.expired_count ?? 0) - this.#route.expiredCount;
-    if (newCount > 0) {
-      this.#route.expiredCount += newCount;
-      this.#route.unreportedCount += newCount;
-      return undefined;
-    }
-    const pendingCount = (task.unread_count ?? 0) + (task.claimed_count ?? 0);
-    if (this.#origin.isResumed && pendingCount > 0 && !task.has_owner) {
-      // The ownership ended with the consumer's lease.
-      await this.#sender.setTaskOwner(this.id, this.#route.router.consumer.id);
-    }
-    if (this.#route.entries.length > 0 || this.#isFinished) return undefined;
-    const delayMs = pendingCount > 0 ? DUE_QUERY_DELAY_MS : IDLE_QUERY_DELAY_MS;
-    this.#queryTime = performance.now() + delayMs;
-    if (!isTerminal(task.state)) {
-      return task.question && pendingCount === 0 ? decodeMessage(task.question) : undefined;
-    }
-    if (!task.result) throw new TaskError(this.id, task.state, task.reason);
-    // A single pending update is the result itself.
-    return maySkip || pendingCount <= 1 ? decodeMessage(task.result) : undefined;
+  #recordRead(start: number, end: number): void {
+    if (start >= end) return;
+    const earlier = this.#readRange ?? { start, end };
+    this.#readRange = { start: Math.min(start, earlier.start), end: Math.max(end, earlier.end) };
+    this.#sender.transcripts.acknowledgeEntries(this.#cursor, end);
   }
 
   #recordState(state?: TaskState | null): void {
     if (!isTerminal(state)) return;
     this.#isFinished = this.hasEnded = true;
-    this.#route.wakeReaders();
-    this.settleUnreadMessages();
+    clearTimeout(this.#prefetchTimer);
   }
 
+  /** Aborts `signal`, unless the handler has ended the task itself. */
   async #watchEnd(): Promise<void> {
-    const error = await this.#sender.tracker.waitForEnd(`task/${this.id}`);
-    this.hasEnded ||= !error || error instanceof TaskError;
-    if (error || (this.#origin.request && !this.#isFinishing)) {
-      const reason = error ?? new TaskError(this.id, "canceled");
-      this.#route.setError(reason);
-      this.#interruption.abort(reason);
+    if (this.#isFinished && this.#finalState) return;
+    try {
+      const { state, reason } = (await this.#readPage(undefined, "none")).end!;
+      this.hasEnded = true;
+      if (this.#finalState && (!reason || WORKER_REASONS.includes(reason))) return;
+      this.#interruption.abort(new TaskError(this.id, state, reason));
+    } catch (error) {
+      this.hasEnded ||=
+        error instanceof TaskError || (error instanceof ApiError && error.code === "task_ended");
+      this.#interruption.abort(error);
     }
-    this.#queryTime = Math.min(this.#queryTime, performance.now() + DUE_QUERY_DELAY_MS);
-    this.#route.wakeReaders();
   }
-}
-
-function isQuestion(state?: TaskState | null): boolean {
-  return state === "input_required" || state === "auth_required";
 }

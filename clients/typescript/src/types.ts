@@ -10,9 +10,6 @@ export type TaskState =
   | "canceled"
   | "rejected";
 
-/** A message or a task of one agent, with its id. */
-export type Subject = `${"message" | "task"}/${string}`;
-
 export interface SubmitOptions {
   /** The recipient's queue. By default, its unnamed queue. */
   queue?: string;
@@ -37,6 +34,13 @@ export interface SendOptions extends SubmitOptions {
 export interface TaskOptions extends SubmitOptions {
   /** The time until the task's deadline. By default, the node's `message_ttl`. */
   timeoutMs?: number;
+}
+
+export interface ResumeOptions {
+  /** The index of the first update to yield. By default, that of the first unread one. */
+  index?: number;
+  /** Selects among the tasks that share an id. By default, the node's present one. */
+  requestSendId?: string;
 }
 
 export interface Tip {
@@ -105,7 +109,14 @@ export interface Message {
   lateReplyTo?: string;
   task?: TaskContext;
   redelivered: boolean;
-  /** Counts from 1, and increases when a consumer with `redeliver` dies with the message. */
+  /** For a task's message, the `sendId` of the task's request. */
+  requestSendId?: string;
+  /** For an update that a task's handle yields, its index in the task's transcript. */
+  index?: number;
+  /**
+   * Counts from 1, and increases when a consumer with `redeliver` dies with the message. For an
+   * update that a task's handle yields, it is the worker's attempt.
+   */
   attempt: number;
   /** How often the message's task has returned to this server from another one. */
   restartCount: number;
@@ -158,6 +169,8 @@ export interface MessageJson {
   reply_to?: string;
   late_reply_to?: string;
   task?: TaskContext;
+  request_send_id?: string;
+  index?: number;
   redelivered?: boolean;
   headers?: Record<string, string>;
   attempt?: number;
@@ -177,13 +190,9 @@ export interface TaskJson {
   state: TaskState;
   reason?: string;
   queue?: string;
-  deadline?: number;
-  unread_count?: number;
-  claimed_count?: number;
-  has_owner?: boolean;
   request_send_id?: string;
-  expired_count?: number;
-  evicted_count?: number;
+  deadline: number;
+  read_index?: number;
   question?: MessageJson;
   result?: MessageJson;
 }
@@ -271,6 +280,8 @@ export function decodeMessage(fields: MessageJson): Message {
     replyTo: fields.reply_to,
     lateReplyTo: fields.late_reply_to,
     task: fields.task,
+    requestSendId: fields.request_send_id,
+    index: fields.index,
     redelivered: fields.redelivered ?? false,
     attempt: fields.attempt ?? 1,
     restartCount: fields.restart_count ?? 0,

@@ -9,7 +9,9 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::sync::{Mutex, Semaphore};
 use zoweave_client::types::*;
-use zoweave_client::{Agent, Client, ConsumerOptions, Error, HandlerError, Result, Server, Task};
+use zoweave_client::{
+    Agent, Client, ConsumerOptions, Error, HandlerError, Result, ResumeOptions, Server, Task,
+};
 
 static RESUMED: Semaphore = Semaphore::const_new(0);
 static SERVER: Mutex<Option<Server>> = Mutex::const_new(None);
@@ -51,6 +53,12 @@ enum Command {
         cancel: bool,
         awaits_resume: bool,
         pauses: bool,
+    },
+    ReadTranscript {
+        task_id: TaskId,
+        index: Option<u64>,
+        #[serde(default)]
+        allows_restarts: bool,
     },
     Submit {
         calls: Vec<Call>,
@@ -194,6 +202,16 @@ async fn run_command(agent: &Agent, command: Command) -> Result<Value> {
             }
             return Ok(updates.into());
         }
+        Command::ReadTranscript { task_id, index, allows_restarts } => {
+            let options = ResumeOptions { index, ..Default::default() };
+            let task = agent.resume_task_with(task_id, options).await?;
+            if allows_restarts {
+                task.allow_restarts();
+            }
+            while let Some(result) = task.receive_update().await.transpose() {
+                print_record("entry", describe_entry(result)?);
+            }
+        }
         Command::Submit { calls } => {
             let start_call = |Call { to, text, is_task, headers }| {
                 if is_task {
@@ -302,6 +320,23 @@ async fn handle_task(
             try_join_all((0..50).map(send_update)).await?;
             Ok("done".into())
         }
+        "write" => {
+            for index in 0..500 {
+                task.write(format!("{index},")).await?;
+                if index == 249 {
+                    task.send_update(None, "|".into()).await?;
+                    drop(RESUMED.acquire().await?);
+                }
+            }
+            Ok("done".into())
+        }
+        "flood" => {
+            for index in 0..40 {
+                task.write("x".repeat(1 << 20)).await?;
+                print_record("written", json!(index));
+            }
+            Ok("done".into())
+        }
         text @ ("ask" | "listen") => {
             let state = if text == "ask" { TaskState::InputRequired } else { TaskState::Working };
             task.send_update(Some(state), "question".into()).await?;
@@ -346,6 +381,19 @@ async fn handle_task(
 async fn receive_text(task: &Task) -> Result<String, HandlerError> {
     let input = task.receive_update().await?.ok_or("no input")?;
     Ok(input.payload.as_text().ok_or("the input is not text")?.into())
+}
+
+/// Returns the error, unless the next read continues after it.
+fn describe_entry(result: Result<ReceivedMessage>) -> Result<Value> {
+    match result {
+        Ok(ReceivedMessage { index, attempt, payload, .. }) => match payload.bytes.len() {
+            ..10_000 => Ok(json!([index, attempt, payload.as_text()])),
+            length => Ok(json!([index, attempt, length])),
+        },
+        Err(Error::TaskRestarted) => Ok(json!("restart")),
+        Err(error) if error.code() == Some(ErrorCode::NotFound) => Ok(json!("gap")),
+        Err(error) => Err(error),
+    }
 }
 
 fn describe_result(result: Result<Value>) -> Value {

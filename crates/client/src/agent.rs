@@ -4,16 +4,17 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
+use tokio::sync::watch;
 use zoweave_types::collections::Cache;
 
 use crate::batcher::{Batcher, build_result_error};
 use crate::replies::{OpenCall, PendingReply, ReplyQueue};
 use crate::retry::retry_call;
-use crate::task::Origin;
 use crate::tracker::{Subject, Tracker};
+use crate::transcripts::TranscriptReader;
 use crate::transport::apply_timeout;
 use crate::types::*;
-use crate::{Client, Delivery, Error, Result, Task, lock_mutex, spawn_call};
+use crate::{Client, Delivery, Error, Result, ResumeOptions, Task, lock_mutex, spawn_call};
 
 const CREATION_WAIT: Duration = Duration::from_secs(30);
 /// The lifetime of a request whose `ttl_ms` is absent.
@@ -40,6 +41,11 @@ struct Shared {
     /// The latest messages without an idempotency key, whose ids no other message has.
     unkeyed_ids: Mutex<Cache<MessageId, ()>>,
     replies: ReplyQueue,
+    transcripts: OnceLock<TranscriptReader>,
+    /// No consumer polls it. It tells the tasks of this handle from those that it must resume.
+    task_queue: Name,
+    /// Each task with unsent chunks holds a receiver.
+    writers: watch::Sender<()>,
 }
 
 impl Client {
@@ -68,6 +74,9 @@ impl Agent {
             send_ids: Mutex::new(Cache::new(SEND_ID_CAPACITY)),
             unkeyed_ids: Mutex::new(Cache::new(SEND_ID_CAPACITY)),
             replies: ReplyQueue::new(),
+            transcripts: OnceLock::new(),
+            task_queue: crate::generate_name(),
+            writers: watch::Sender::new(()),
             client,
             info,
         }))
@@ -137,7 +146,7 @@ impl Agent {
             // Another process may have used the idempotency key again since that ending.
             self.forget_ending(Subject::Message(id));
         }
-        self.wait_for_end(Subject::from_message(id, send_id)).await
+        self.get_or_start_tracker().wait_for_end(Subject::from_message(id, send_id)).await
     }
 
     /// The key has a `send_id` if this agent has recently submitted `id` with an idempotency key.
@@ -188,30 +197,34 @@ impl Agent {
         &self,
         mut request: OpenTaskRequest,
     ) -> impl Future<Output = Result<Task>> + use<> {
-        request.reply_queue = Some(self.0.replies.name.clone());
-        let (agent, call, has_key) =
-            (self.clone(), self.open_call(), request.idempotency_key.is_some());
+        (request.reply_queue, request.use_transcript) = (Some(self.0.task_queue.clone()), true);
+        let (agent, has_key) = (self.clone(), request.idempotency_key.is_some());
         let submission = self.submit_task(request);
         spawn_call(async move {
-            let task = submission.await?.task;
-            agent.forget_ending(Subject::Task(task.id));
-            let is_new = task.state == TaskState::Submitted
-                && task.queue.as_ref() == Some(&agent.0.replies.name);
+            let info = submission.await?.task;
+            let is_new = info.state == TaskState::Submitted
+                && info.queue.as_ref() == Some(&agent.0.task_queue);
             if has_key && !is_new {
-                return agent.resume_task(task.id).await.map_err(Error::mark_as_submitted);
+                let options = ResumeOptions { index: None, request_send_id: info.request_send_id };
+                return agent
+                    .resume_task_with(info.id, options)
+                    .await
+                    .map_err(Error::mark_as_submitted);
             }
-            Ok(Task::new(agent, call.add_task_route(&task), Origin::Opened))
+            Ok(Task::from_opening(agent, &info))
         })
     }
 
     /// Takes over a task that another handle or an earlier process opened. The handle yields the
     /// unread updates, and the open question or the result even if it was read before.
     pub async fn resume_task(&self, id: TaskId) -> Result<Task> {
-        let call = self.open_call();
-        let consumer = call.consumer.clone();
-        let task = self.set_task_owner(id, &consumer).await?;
-        self.forget_ending(Subject::Task(id));
-        Ok(Task::new(self.clone(), call.add_task_route(&task.info), Origin::Resumed { consumer }))
+        self.resume_task_with(id, ResumeOptions::default()).await
+    }
+
+    pub async fn resume_task_with(&self, id: TaskId, options: ResumeOptions) -> Result<Task> {
+        let take_over = || self.client().take_over_task(self.name(), id, options.request_send_id);
+        let details = self.client().retry_lookup(take_over).await?;
+        Ok(Task::from_details(self.clone(), details, options.index))
     }
 
     /// Returns the backlog of this agent's queues, the one with the oldest message first.
@@ -241,9 +254,14 @@ impl Agent {
         }
     }
 
-    /// Waits until all sends are durable and all received replies are acknowledged.
+    /// Waits until all sends are durable and all read replies and updates are acknowledged.
     pub async fn close(&self) -> Result<()> {
+        self.0.writers.send_replace(());
+        self.0.writers.closed().await;
         self.0.batcher.wait_until_empty().await;
+        if let Some(transcripts) = self.0.transcripts.get() {
+            transcripts.flush().await?;
+        }
         self.0.replies.close().await
     }
 
@@ -264,23 +282,23 @@ impl Agent {
         self.submit_task_change(Submission::TaskUpdate { task, request }, Duration::ZERO)
     }
 
-    pub(crate) async fn wait_for_end(&self, subject: Subject) -> Result<()> {
-        self.get_or_start_tracker().wait_for_end(subject).await
+    pub(crate) fn get_or_start_transcripts(&self) -> &TranscriptReader {
+        self.0.transcripts.get_or_init(|| TranscriptReader::start(self.client().clone()))
     }
 
-    pub(crate) fn get_or_start_tracker(&self) -> &Tracker {
+    pub(crate) fn register_writer(&self) -> watch::Receiver<()> {
+        self.0.writers.subscribe()
+    }
+
+    fn get_or_start_tracker(&self) -> &Tracker {
         self.0.tracker.get_or_init(|| Tracker::start(self.client().clone(), self.name().clone()))
     }
 
     /// An application can use an idempotency key again after its first message has expired.
-    pub(crate) fn forget_ending(&self, subject: Subject) {
+    fn forget_ending(&self, subject: Subject) {
         if let Some(tracker) = self.0.tracker.get() {
             tracker.forget_ending(subject);
         }
-    }
-
-    pub(crate) async fn set_task_owner(&self, id: TaskId, consumer: &Name) -> Result<TaskDetails> {
-        self.client().retry_lookup(|| self.client().set_task_owner(self.name(), id, consumer)).await
     }
 
     pub(crate) async fn submit_reply(

@@ -18,6 +18,9 @@ pub enum Error {
     /// The peer's application ended the task in a state other than `completed`.
     #[error("the task ended as {state}{}", .reason.map(|reason| format!(": {reason}")).unwrap_or_default())]
     TaskNotCompleted { state: TaskState, reason: Option<FailureReason>, payload: Payload },
+    /// The worker has started a further attempt, which may repeat the output that was read so far.
+    #[error("the worker has restarted the task; discard its earlier output and read again")]
+    TaskRestarted,
     /// A send may have been queued, and its last attempt or the wait for its outcome had this error.
     #[error("{0}; an earlier attempt may have reached the node")]
     Unconfirmed(Box<Error>),

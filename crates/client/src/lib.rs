@@ -11,14 +11,15 @@ mod events;
 mod lease;
 mod replies;
 mod retry;
-mod router;
 mod server;
 #[doc(hidden)]
 pub mod stream_frame;
 mod task;
 mod tracker;
+mod transcripts;
 mod transport;
 pub mod types;
+mod writer;
 
 pub use agent::Agent;
 pub use calls::to_milliseconds;
@@ -27,7 +28,7 @@ pub use error::{Error, Result};
 pub use events::{EventConnection, EventStream};
 pub use retry::retry_call;
 pub use server::{HandlerError, Server, ServerBuilder};
-pub use task::Task;
+pub use task::{ResumeOptions, Task};
 pub use transport::Client;
 
 /// Returns 128 random bits, for a consumer id, a reply queue or an idempotency key.

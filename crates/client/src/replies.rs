@@ -1,4 +1,4 @@
-//! A queue that only one agent handle reads, for its requests' replies and its tasks' updates.
+//! A queue that only one agent handle reads, for the replies to its requests.
 //!
 //! A reply can overtake the response that tells its call the id to await. A message with no route
 //! is therefore kept until the calls that were open at its arrival have ended. Others pass it.
@@ -9,8 +9,6 @@ use std::time::Duration;
 
 use tokio::sync::{oneshot, watch};
 
-use crate::router::{Route, Router};
-use crate::tracker::Subject;
 use crate::types::*;
 use crate::{Client, Consumer, ConsumerOptions, Delivery, Error, Result, Server, lock_mutex};
 
@@ -22,14 +20,11 @@ type ReplyRoute = watch::Sender<Vec<Result<ReceivedMessage>>>;
 pub(crate) struct ReplyQueue {
     pub name: Name,
     state: Arc<Mutex<State>>,
-    /// The consumer's id and its task.
-    consumer: Mutex<Option<(Name, Server)>>,
+    consumer: Mutex<Option<Server>>,
 }
 
 /// A call that may still add a route.
 pub(crate) struct OpenCall {
-    /// The id of the queue's consumer.
-    pub consumer: Name,
     number: u64,
     state: Arc<Mutex<State>>,
 }
@@ -46,16 +41,17 @@ pub(crate) struct PendingReply {
 
 #[derive(Default)]
 struct State {
-    router: Router,
+    /// Why the consumer has stopped.
+    error: Option<Error>,
     /// Each route has the number of its calls.
     reply_routes: HashMap<MessageId, (usize, ReplyRoute)>,
     keyed_routes: HashMap<String, ReplyRoute>,
     call_count: u64,
     open_calls: BTreeSet<u64>,
-    /// Each message has `call_count` at its arrival.
-    unrouted: HashMap<Option<Subject>, Vec<(u64, Delivery)>>,
+    /// By the request's id. Each message has `call_count` at its arrival.
+    unrouted: HashMap<Option<MessageId>, Vec<(u64, Delivery)>>,
     /// The keys of `unrouted`, each with `call_count` at its first message's arrival.
-    arrivals: VecDeque<(u64, Option<Subject>)>,
+    arrivals: VecDeque<(u64, Option<MessageId>)>,
     late_reply_handler: Option<LateReplyHandler>,
 }
 
@@ -68,10 +64,10 @@ impl ReplyQueue {
     pub fn open_call(&self, client: &Client, agent: &Name) -> OpenCall {
         let mut consumer = lock_mutex(&self.consumer);
         let state = &mut *lock_mutex(&self.state);
-        if state.router.get_error().is_some() {
-            (*consumer, state.router) = Default::default();
+        if state.error.take().is_some() {
+            *consumer = None;
         }
-        let (consumer, _) = consumer.get_or_insert_with(|| {
+        consumer.get_or_insert_with(|| {
             let options = ConsumerOptions {
                 agents: Some(vec![agent.clone()]),
                 queue: Some(self.name.clone()),
@@ -83,14 +79,11 @@ impl ReplyQueue {
                 ..ConsumerOptions::default()
             };
             let consumer = Consumer::start(client.clone(), options);
-            (
-                consumer.id().clone(),
-                Server::spawn(|stopped| route_replies(self.state.clone(), consumer, stopped)),
-            )
+            Server::spawn(|stopped| route_replies(self.state.clone(), consumer, stopped))
         });
         state.call_count += 1;
         state.open_calls.insert(state.call_count);
-        OpenCall { consumer: consumer.clone(), number: state.call_count, state: self.state.clone() }
+        OpenCall { number: state.call_count, state: self.state.clone() }
     }
 
     pub fn expect_reply(&self, key: Option<String>) -> PendingReply {
@@ -111,31 +104,18 @@ impl ReplyQueue {
     }
 
     pub async fn close(&self) -> Result<()> {
-        let Some((_, consumer)) = lock_mutex(&self.consumer).take() else { return Ok(()) };
+        let Some(consumer) = lock_mutex(&self.consumer).take() else { return Ok(()) };
         consumer.close().await
     }
 }
 
 impl OpenCall {
-    pub fn add_task_route(self, task: &TaskInfo) -> Route {
-        let mut state = lock_mutex(&self.state);
-        // An earlier deadline belongs to an earlier task with the same idempotency key.
-        state.router.settle_task(task.id, Settlement::Acknowledge, |message| {
-            message.task.is_some_and(|context| context.deadline < task.deadline)
-        });
-        let mut route = state.router.add_route(task.id, task.request_send_id, Some(task.deadline));
-        route.expired_count = task.expired_count;
-        route.unreported_count = task.expired_count + task.evicted_count;
-        state.handle_unrouted_messages(Subject::Task(task.id), 0);
-        route
-    }
-
     pub fn add_reply_route(self, id: MessageId, reply: &mut PendingReply) {
         let mut state = lock_mutex(&self.state);
         reply.id = Some(id);
         state.reply_routes.entry(id).or_insert_with(|| (0, reply.route.clone())).0 += 1;
-        reply.route.send_modify(|replies| replies.extend(state.router.get_error().map(Err)));
-        state.handle_unrouted_messages(Subject::Message(id), self.number);
+        reply.route.send_modify(|replies| replies.extend(state.error.clone().map(Err)));
+        state.handle_unrouted_messages(id, self.number);
     }
 }
 
@@ -179,8 +159,8 @@ impl Drop for PendingReply {
 }
 
 impl State {
-    fn handle_unrouted_messages(&mut self, subject: Subject, call_number: u64) {
-        for (call_count, delivery) in self.unrouted.remove(&Some(subject)).unwrap_or_default() {
+    fn handle_unrouted_messages(&mut self, id: MessageId, call_number: u64) {
+        for (call_count, delivery) in self.unrouted.remove(&Some(id)).unwrap_or_default() {
             // A reply that preceded the call may answer an earlier request with the same key.
             if call_count < call_number {
                 self.handle_late_reply(delivery);
@@ -198,35 +178,26 @@ impl State {
     }
 
     fn handle_delivery(&mut self, delivery: Delivery) {
-        let ReceivedMessage { task, reply_to, .. } = delivery.message;
-        let subject = task.map(|task| Subject::Task(task.id)).or(reply_to.map(Subject::Message));
-        if let Some(Subject::Task(id)) = subject
-            && self.router.has_route(id)
-        {
-            return self.router.route_delivery(id, delivery);
-        }
-        if let Some(Subject::Message(id)) = subject
+        let request_id = delivery.message.reply_to;
+        if let Some(id) = request_id
             && let Some((_, route)) = self.reply_routes.get(&id)
         {
             return route.send_modify(|replies| replies.push(Ok(delivery.acknowledge())));
         }
-        if !self.unrouted.contains_key(&subject) {
-            self.arrivals.push_back((self.call_count, subject));
+        if !self.unrouted.contains_key(&request_id) {
+            self.arrivals.push_back((self.call_count, request_id));
         }
-        self.unrouted.entry(subject).or_default().push((self.call_count, delivery));
+        self.unrouted.entry(request_id).or_default().push((self.call_count, delivery));
         self.settle_unexpected_messages();
     }
 
     fn settle_unexpected_messages(&mut self) {
         let oldest_call = self.open_calls.first().copied().unwrap_or(u64::MAX);
-        while let Some((_, subject)) =
+        while let Some((_, request_id)) =
             self.arrivals.pop_front_if(|(call_count, _)| *call_count < oldest_call)
         {
-            for (_, delivery) in self.unrouted.remove(&subject).unwrap_or_default() {
-                match subject {
-                    Some(Subject::Task(id)) => self.router.route_delivery(id, delivery),
-                    _ => self.handle_late_reply(delivery),
-                }
+            for (_, delivery) in self.unrouted.remove(&request_id).unwrap_or_default() {
+                self.handle_late_reply(delivery);
             }
         }
     }
@@ -238,7 +209,7 @@ impl State {
         for (_, route) in self.reply_routes.values() {
             route.send_modify(|replies| replies.push(Err(error.clone())));
         }
-        self.router.close(error);
+        self.error = Some(error);
     }
 }
 

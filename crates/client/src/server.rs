@@ -1,6 +1,6 @@
 //! Runs an application's handlers, once per message and once per task.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::VecDeque;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,12 +9,7 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, JoinSet};
-use tokio::time::Instant;
 
-use crate::consumer::SettlementGuard;
-use crate::router::Router;
-use crate::task::{Origin, WeakTask};
-use crate::tracker::Subject;
 use crate::types::*;
 use crate::{Agent, Consumer, ConsumerOptions, Delivery, Error, Result, Task};
 
@@ -43,15 +38,9 @@ pub struct Server {
 /// The messages that a server has claimed.
 struct Dispatcher {
     builder: Arc<ServerBuilder>,
-    router: Router,
-    /// A task's handler returns the settlement of its request.
-    handlers: JoinSet<Option<(Task, SettlementGuard, Settlement)>>,
+    handlers: JoinSet<()>,
     /// The node's limit does not count a handler whose claim it has lost, as in a restore.
     waiting: VecDeque<(Delivery, Option<Task>)>,
-    tasks: HashMap<TaskId, Task>,
-    /// The redelivered tasks whose handlers have detached them.
-    detached_tasks: HashMap<TaskId, WeakTask>,
-    released_task_ids: HashSet<TaskId>,
     is_stopping: bool,
 }
 
@@ -112,15 +101,11 @@ impl ServerBuilder {
     ) -> Result<()> {
         let agents = Some(vec![self.agent.name().clone()]);
         let options = ConsumerOptions { agents, ..self.options.clone() };
-        let mut consumer = Consumer::start(self.agent.client().clone(), options);
+        let mut consumer = Consumer::start_with(self.agent.client().clone(), options, true);
         let mut dispatcher = Dispatcher {
             builder: self,
-            router: Router::default(),
             handlers: JoinSet::new(),
             waiting: VecDeque::new(),
-            tasks: HashMap::new(),
-            detached_tasks: HashMap::new(),
-            released_task_ids: HashSet::new(),
             is_stopping: false,
         };
         while !(dispatcher.is_stopping && dispatcher.handlers.is_empty()) {
@@ -128,16 +113,11 @@ impl ServerBuilder {
                 biased;
                 _ = &mut stopped, if !dispatcher.is_stopping => {
                     dispatcher.is_stopping = true;
-                    // The running handlers still get their tasks' messages.
                     if !dispatcher.handlers.is_empty() {
                         consumer.set_max_in_flight(0).await;
                     }
                 }
-                Some(result) = dispatcher.handlers.join_next() => {
-                    if let Ok(Some((task, request, settlement))) = result {
-                        dispatcher.settle_task(&task, request, settlement);
-                    }
-                }
+                Some(_) = dispatcher.handlers.join_next() => {}
                 delivery = consumer.receive_delivery() => dispatcher.dispatch_delivery(delivery?),
             }
             dispatcher.start_waiting_handlers();
@@ -173,7 +153,6 @@ impl ServerBuilder {
     async fn run_task_handler(&self, request: ReceivedMessage, task: &Task) -> Settlement {
         let (state, payload) = tokio::select! {
             biased;
-            () = task.wait_until_superseded() => return Settlement::Acknowledge,
             end = task.wait_for_interruption() => {
                 return if end.is_ok() { Settlement::Acknowledge } else { Settlement::Reject };
             }
@@ -192,7 +171,7 @@ impl ServerBuilder {
         let reason = (error.code() == Some(ErrorCode::TooLarge)).then_some(FailureReason::TooLarge);
         let request =
             UpdateTaskRequest { state: Some(TaskState::Failed), reason, ..Default::default() };
-        match find_refusal(task.submit_update(request).await) {
+        match find_refusal(task.submit_change(request).await.map(drop)) {
             None => Settlement::Acknowledge,
             Some(_) => Settlement::Reject,
         }
@@ -223,43 +202,11 @@ impl Dispatcher {
             return self.waiting.push_back((delivery, None));
         };
         if state == Some(TaskState::Submitted) {
-            if let Some(earlier) = self.tasks.get(&id).cloned() {
-                earlier.mark_as_superseded();
-                self.settle_input(&earlier, Settlement::Acknowledge);
-            }
-            self.router.remove_routes(id);
-            self.detached_tasks.remove(&id);
-            let ServerBuilder { agent, options, .. } = &*self.builder;
-            agent.forget_ending(Subject::Task(id));
-            let origin = Origin::Worker {
-                deadline: Instant::now() + compute_lifetime(&delivery.message),
-                redelivers: options.redeliver,
-                is_redelivered: delivery.message.redelivered,
-                has_earlier_answer: delivery.message.has_earlier_answer,
-                attempt: delivery.message.attempt,
-            };
-            let task = Task::new(
-                agent.clone(),
-                self.router.add_route(id, Some(delivery.message.send_id), None),
-                origin,
-            );
-            self.tasks.insert(id, task.clone());
-            self.released_task_ids.remove(&id);
-            return self.waiting.push_back((delivery, Some(task)));
-        }
-        if self.tasks.contains_key(&id) {
-            self.router.route_input(id, delivery);
-        } else if self.released_task_ids.contains(&id) && state.is_none() {
-            delivery.release();
-        } else if self.router.has_route(id) {
-            // A detached handle has outlived its handler.
-            self.router.route_input(id, delivery);
-            if let Some(task) = self.detached_tasks.get(&id).and_then(WeakTask::upgrade) {
-                self.settle_skipped_answers(&task);
-            }
-            self.router.settle_task(id, Settlement::Acknowledge, |_| true);
+            let (agent, request) = (self.builder.agent.clone(), &delivery.message);
+            let task = Task::from_request(agent, id, request, compute_lifetime(request));
+            self.waiting.push_back((delivery, Some(task)));
         } else if is_input(&delivery.message) {
-            // Input for a handler that no longer runs is rejected, which fails an open task.
+            // Another consumer has left this task. Rejecting its input fails it, if it is open.
             delivery.reject();
         } else {
             delivery.acknowledge();
@@ -272,54 +219,14 @@ impl Dispatcher {
         {
             let builder = self.builder.clone();
             match task {
-                Some(task) if self.is_stopping => {
-                    self.settle_task(&task, delivery.guard, Settlement::Release)
-                }
-                None if self.is_stopping => delivery.release(),
+                _ if self.is_stopping => delivery.release(),
                 // The claim keeps the task with this consumer, and fails it if this process dies.
                 Some(task) => drop(self.handlers.spawn(async move {
-                    let settlement = builder.run_task_handler(delivery.message, &task).await;
-                    Some((task, delivery.guard, settlement))
+                    delivery.guard.settle(builder.run_task_handler(delivery.message, &task).await);
                 })),
-                None => {
-                    drop(self.handlers.spawn(builder.run_message_handler(delivery).map(|()| None)))
-                }
+                None => drop(self.handlers.spawn(builder.run_message_handler(delivery))),
             }
         }
-    }
-
-    fn settle_task(&mut self, task: &Task, request: SettlementGuard, settlement: Settlement) {
-        request.settle(settlement);
-        if !task.is_superseded() {
-            self.settle_input(task, settlement);
-        }
-    }
-
-    fn settle_skipped_answers(&self, task: &Task) {
-        let is_skipped = task.build_skip_predicate();
-        self.router.settle_task(task.id(), Settlement::Skip, |message| {
-            is_input(message) && is_skipped(message)
-        });
-    }
-
-    /// `settlement` is that of the task's request.
-    fn settle_input(&mut self, task: &Task, settlement: Settlement) {
-        self.tasks.remove(&task.id());
-        if settlement == Settlement::Release {
-            self.released_task_ids.insert(task.id());
-        } else {
-            task.acknowledge_retained_input();
-            if let Some(weak_task) = task.downgrade_if_redelivered().filter(|_| task.is_detached())
-            {
-                self.detached_tasks.retain(|_, task| task.upgrade().is_some());
-                self.detached_tasks.insert(task.id(), weak_task);
-                self.settle_skipped_answers(task);
-            }
-            let is_consumed = |message: &ReceivedMessage| task.is_detached() || !is_input(message);
-            self.router.settle_task(task.id(), Settlement::Acknowledge, is_consumed);
-        }
-        // The node fails the released input of an ended task as `task_ended`.
-        self.router.settle_task(task.id(), Settlement::Release, |_| true);
     }
 }
 

@@ -1,4 +1,4 @@
-//! Learns when an agent's messages and tasks end, through one event stream.
+//! Learns when an agent's messages end, through one event stream.
 //!
 //! An event can precede its waiter or fall into a gap. So each subject that is still open shortly
 //! after its registration, or after a gap, is queried once. From then on the stream suffices.
@@ -27,7 +27,6 @@ pub(crate) enum Subject {
     Message(MessageId),
     /// One of the messages with an idempotency key.
     Send(MessageId, SendId),
-    Task(TaskId),
 }
 
 impl Subject {
@@ -46,7 +45,6 @@ struct Shared {
     agent: Name,
     state: Mutex<State>,
     has_unqueried: Notify,
-    has_unqueried_task: Notify,
 }
 
 struct State {
@@ -67,12 +65,11 @@ impl Tracker {
             agent,
             state: Mutex::new(state),
             has_unqueried: Notify::new(),
-            has_unqueried_task: Notify::new(),
         });
         Self { _background: JoinSet::from_iter([shared.clone().track_subjects()]), shared }
     }
 
-    /// Returns once the message is delivered, or an application has ended the task.
+    /// Returns once the message is delivered.
     pub(crate) async fn wait_for_end(&self, subject: Subject) -> Result<()> {
         let mut receiver = {
             let mut state = lock_mutex(&self.shared.state);
@@ -81,19 +78,12 @@ impl Tracker {
             }
             if !state.waiters.contains_key(&subject) {
                 state.unqueried.insert(subject);
-                self.shared.wake_queries();
+                self.shared.has_unqueried.notify_one();
             }
             state.waiters.entry(subject).or_default().subscribe()
         };
         let result = receiver.wait_for(Option::is_some).await;
         result.ok().and_then(|result| result.clone()).unwrap_or(Err(Error::Closed))
-    }
-
-    /// Queries the node, so the result does not depend on the delay of the event stream.
-    pub(crate) async fn check_task_failure(&self, id: TaskId) -> Result<()> {
-        self.shared.query_task(id).await?;
-        let mut state = lock_mutex(&self.shared.state);
-        convert_failure(state.recent_endings.get(&Subject::Task(id)).copied().flatten())
     }
 
     pub(crate) fn forget_ending(&self, subject: Subject) {
@@ -102,11 +92,6 @@ impl Tracker {
 }
 
 impl Shared {
-    fn wake_queries(&self) {
-        self.has_unqueried.notify_one();
-        self.has_unqueried_task.notify_one();
-    }
-
     /// An error is no subject's ending. The next waiter starts the tracker again.
     async fn track_subjects(self: Arc<Self>) {
         loop {
@@ -121,19 +106,11 @@ impl Shared {
     }
 
     async fn follow_subjects(&self) -> Result<std::convert::Infallible> {
-        let types = vec![EventType::Outcome, EventType::Task];
+        let types = vec![EventType::Outcome];
         let request =
             EventsRequest { types, agent: Some(self.agent.clone()), ..Default::default() };
         let stream = self.client.follow_events(request).await?;
-        // The node can refuse the queries of tasks while it answers those of messages.
-        let Err(error) = tokio::try_join!(
-            self.read_events(stream),
-            self.run_queries(&self.has_unqueried, |subject| !matches!(subject, Subject::Task(_))),
-            self.run_queries(&self.has_unqueried_task, |subject| matches!(
-                subject,
-                Subject::Task(_)
-            )),
-        );
+        let Err(error) = tokio::try_join!(self.read_events(stream), self.run_queries());
         Err(error)
     }
 
@@ -146,34 +123,25 @@ impl Shared {
                         self.record_outcome(Subject::Send(outcome.id, send_id), &outcome);
                     }
                 }
-                EventData::Task(task) if task.state.is_terminal() => {
-                    self.record_task_end(task.id, task.reason)
-                }
                 EventData::Gap => {
                     let mut state = lock_mutex(&self.state);
                     state.unqueried = state.waiters.keys().copied().collect();
-                    self.wake_queries();
+                    self.has_unqueried.notify_one();
                 }
                 _ => {}
             }
         }
     }
 
-    async fn run_queries(
-        &self,
-        has_unqueried: &Notify,
-        is_selected: fn(&Subject) -> bool,
-    ) -> Result<std::convert::Infallible> {
+    async fn run_queries(&self) -> Result<std::convert::Infallible> {
         loop {
-            let subjects =
-                Vec::from_iter(lock_mutex(&self.state).unqueried.extract_if(is_selected));
+            let subjects = std::mem::take(&mut lock_mutex(&self.state).unqueried);
             let mut messages = Vec::new();
             let build_key = |id, send_id| MessageKey { agent: self.agent.clone(), id, send_id };
             for subject in subjects {
                 match subject {
                     Subject::Message(id) => messages.push(build_key(id, None)),
                     Subject::Send(id, send_id) => messages.push(build_key(id, Some(send_id))),
-                    Subject::Task(id) => self.query_task(id).await?,
                 }
             }
             for chunk in messages.chunks(MAX_BATCH_ITEMS) {
@@ -187,34 +155,15 @@ impl Shared {
                     self.record_outcome(Subject::from_message(key.id, key.send_id), &outcome);
                 }
             }
-            has_unqueried.notified().await;
+            self.has_unqueried.notified().await;
             tokio::time::sleep(QUERY_DELAY).await;
         }
-    }
-
-    async fn query_task(&self, id: TaskId) -> Result<()> {
-        match retry_call(|| self.client.get_task(&self.agent, id, Duration::ZERO)).await {
-            Ok(task) if task.state.is_terminal() => self.record_task_end(id, task.reason),
-            Ok(_) => {}
-            Err(error) if error.code() == Some(ErrorCode::NotFound) => {
-                self.record_task_end(id, Some(FailureReason::Restored));
-            }
-            Err(error) => return Err(error),
-        }
-        Ok(())
     }
 
     fn record_outcome(&self, subject: Subject, outcome: &Outcome) {
         if outcome.is_final() {
             self.record_end(subject, outcome.failure);
         }
-    }
-
-    fn record_task_end(&self, id: TaskId, reason: Option<FailureReason>) {
-        let failure = reason
-            .filter(|reason| !reason.is_set_by_worker())
-            .map(|reason| Failure { reason, may_have_been_processed: true });
-        self.record_end(Subject::Task(id), failure);
     }
 
     fn record_end(&self, subject: Subject, failure: Option<Failure>) {

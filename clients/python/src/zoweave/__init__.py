@@ -9,6 +9,7 @@ from ._errors import (
     DeliveryError,
     NodeConnectionError,
     TaskError,
+    TaskRestartedError,
     UnconfirmedError,
     ZoweaveError,
 )
@@ -54,6 +55,7 @@ __all__ = [
     "TaskContext",
     "TaskError",
     "TaskOptions",
+    "TaskRestartedError",
     "TaskState",
     "Tip",
     "UnconfirmedError",

@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+import secrets
 from collections.abc import AsyncGenerator
 from contextlib import AsyncExitStack, aclosing
 from functools import partial
@@ -43,6 +44,8 @@ class AsyncAgent:
         self._sender = Sender(transport, self.name)
         self._create_consumer = partial(Consumer, transport, leases, self.name)
         self._replies = ReplyQueue(self._create_consumer)
+        # No consumer polls it. It tells the tasks of this handle from those that it must resume.
+        self._task_queue = secrets.token_hex(16)
         self._servers: list[AsyncServer] = []
         # The send ids of the last listing, by message id and this handle's send id at that time.
         self._listed_send_ids: dict[tuple[str, str | None], str | None] = {}
@@ -106,26 +109,25 @@ class AsyncAgent:
         self, to: str, payload: object, **options: Unpack[TaskOptions]
     ) -> AsyncTask:
         """With the idempotency_key of an earlier call, it resumes that call's task."""
-        with self._replies.expect_route():
-            task = await self._sender.submit_task(to, payload, options, self._replies.name)
-            is_new = (task["state"], task.get("queue")) == ("submitted", self._replies.name)
-            if "idempotency_key" in options and not is_new:
-                with mark_as_submitted():
-                    return await self.resume_task(task["id"])
-            return AsyncTask(self._sender, self._replies.add_task_route(task))
+        info = await self._sender.submit_task(to, payload, options, self._task_queue)
+        is_new = (info["state"], info.get("queue")) == ("submitted", self._task_queue)
+        if "idempotency_key" in options and not is_new:
+            with mark_as_submitted():
+                return await self.resume_task(
+                    info["id"], request_send_id=info.get("request_send_id")
+                )
+        return AsyncTask._from_opening(self._sender, info)
 
-    async def resume_task(self, task_id: str) -> AsyncTask:
+    async def resume_task(
+        self, task_id: str, *, index: int | None = None, request_send_id: str | None = None
+    ) -> AsyncTask:
         """Takes over a task that another handle or an earlier process opened.
 
-        The handle yields the unread updates, and the open question or the result even if it was
-        read before.
+        The handle yields the updates from index on, by default the unread ones. It also yields the
+        open question or the result if that precedes them.
         """
-        with self._replies.expect_route():
-            task = await self._sender.set_task_owner(
-                task_id.strip().lower(), self._replies.consumer.id
-            )
-            self._sender.tracker.forget_ending(("task", task["id"]))
-            return AsyncTask(self._sender, self._replies.add_task_route(task), is_resumed=True)
+        details = await self._sender.take_over_task(task_id.strip().lower(), request_send_id)
+        return AsyncTask._from_details(self._sender, details, index)
 
     async def list_queues(self) -> list[QueueInfo]:
         """Returns the backlog of this agent's queues, the one with the oldest message first."""
@@ -172,6 +174,7 @@ class AsyncAgent:
         async with AsyncExitStack() as stack:
             stack.push_async_callback(self._sender.tracker.close)
             stack.push_async_callback(self._replies.close)
+            stack.push_async_callback(self._sender.transcripts.close)
             await self._sender.wait_until_empty()
 
     async def _report_failure(self, message_id: str, route: ReplyRoute) -> None:

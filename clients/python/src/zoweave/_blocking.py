@@ -17,7 +17,7 @@ from ._errors import ClosedError
 from ._events import Event
 from ._loop_thread import LoopThread
 from ._server import AsyncServer
-from ._task import AsyncTask
+from ._task import AsyncTask, WorkerTask
 from ._types import (
     DeadLetter,
     JsonObject,
@@ -35,11 +35,19 @@ class Task:
     """The requester's or the worker's handle of a task. Iterate over it for the peer's messages."""
 
     def __init__(self, thread: LoopThread, task: AsyncTask) -> None:
-        self.id = task.id
+        self.id, self.request_send_id = task.id, task.request_send_id
         self.interrupted = threading.Event()
         """Tells a worker's handler to return, because the requester or a node ended the task."""
         self._thread = thread
         self._task = task
+
+    @property
+    def allows_restarts(self) -> bool:
+        return self._task.allows_restarts
+
+    @allows_restarts.setter
+    def allows_restarts(self, value: bool) -> None:
+        self._task.allows_restarts = value
 
     def send_update(
         self,
@@ -52,6 +60,12 @@ class Task:
         self._thread.run_coroutine(
             self._task.send_update(payload, state=state, headers=headers, reply_to=reply_to)
         )
+
+    def write(self, chunk: str | bytes) -> None:
+        self._thread.run_coroutine(self._task.write(chunk))
+
+    def flush(self) -> None:
+        self._thread.run_coroutine(self._task.flush())
 
     def cancel(self) -> None:
         self._thread.run_coroutine(self._task.cancel())
@@ -114,8 +128,11 @@ class Agent:
         task = self._thread.run_coroutine(self._agent.open_task(to, payload, **options))
         return Task(self._thread, task)
 
-    def resume_task(self, task_id: str) -> Task:
-        return Task(self._thread, self._thread.run_coroutine(self._agent.resume_task(task_id)))
+    def resume_task(
+        self, task_id: str, *, index: int | None = None, request_send_id: str | None = None
+    ) -> Task:
+        call = self._agent.resume_task(task_id, index=index, request_send_id=request_send_id)
+        return Task(self._thread, self._thread.run_coroutine(call))
 
     def list_dead_letters(self, limit: int = 1000) -> list[DeadLetter]:
         return self._thread.run_coroutine(self._agent.list_dead_letters(limit))
@@ -138,6 +155,7 @@ class Agent:
 
         async def run_task_handler(request: Message, async_task: AsyncTask) -> object:
             assert on_task
+            assert isinstance(async_task, WorkerTask)
             task = Task(self._thread, async_task)
             handler = self._thread.start_handler(on_task, request, task)
             try:

@@ -4,7 +4,14 @@ import asyncio
 import time
 
 STREAMED_PATHS = frozenset(
-    {"/v1/inbox", "/v1/inbox/acknowledge", "/v1/events", "/v1/batch/submissions"}
+    {
+        "/v1/inbox",
+        "/v1/inbox/acknowledge",
+        "/v1/events",
+        "/v1/transcripts",
+        "/v1/transcripts/acknowledge",
+        "/v1/batch/submissions",
+    }
 )
 MAX_FRAME_BODY_BYTES = 64 << 10
 _MAX_OPEN_CALL_COUNT = 1024

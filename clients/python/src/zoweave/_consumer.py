@@ -17,7 +17,7 @@ from ._lease import LeaseKeeper
 from ._transport import MAX_BATCH_ITEMS, POLL_WAIT_MS, Backoff, Transport
 from ._types import JsonObject, Message, ServeOptions, to_milliseconds
 
-Settlement: TypeAlias = Literal["acknowledge", "release", "reject", "evict"]
+Settlement: TypeAlias = Literal["acknowledge", "release", "reject"]
 _Key: TypeAlias = tuple[str, str, str | None, int]
 _KEY_FIELDS = ("sender", "id", "send_id", "restart_count")
 
@@ -35,7 +35,6 @@ class Consumer:
     ) -> None:
         self.id = secrets.token_hex(16)
         self.concurrency = options.get("concurrency", 1)
-        self.redelivers = options.get("redeliver", False)
         self._leases = leases
         self._stop_renewals: Callable[[], object] | None = None
         self._lease = options.get("lease", _DEFAULT_LEASE)
@@ -48,7 +47,8 @@ class Consumer:
             "max_in_flight": self.concurrency,
             "wait_ms": POLL_WAIT_MS,
             "lease_ms": to_milliseconds(self._lease),
-            "redeliver": self.redelivers,
+            "redeliver": options.get("redeliver", False),
+            "use_transcripts": True,
         }
         if "max_attempts" in options:
             self._request["max_attempts"] = options["max_attempts"]

@@ -78,6 +78,19 @@ class TaskError(ZoweaveError):
         self.payload = payload
 
 
+class TaskRestartedError(ZoweaveError):
+    """The worker has started a further attempt, which may repeat the output that was read so far.
+
+    Discard that output and read on, or set the task's allows_restarts.
+    """
+
+    def __init__(self, task_id: str) -> None:
+        super().__init__(
+            f"the worker has restarted task {task_id}; discard its earlier output and read again"
+        )
+        self.task_id = task_id
+
+
 @contextmanager
 def mark_as_submitted() -> Iterator[None]:
     """Encloses the calls after a submission, whose refusal does not undo that submission."""

@@ -1,4 +1,4 @@
-"""A queue that only one agent handle reads, for its replies and task updates.
+"""A queue that only one agent handle reads, for the replies to its requests.
 
 A message can overtake the response that tells its call the id to await. One with no route is
 therefore kept until the calls that were open at its arrival have ended. Others pass it.
@@ -12,9 +12,8 @@ from contextlib import contextmanager
 
 from ._consumer import Consumer
 from ._errors import ClosedError, ZoweaveError
-from ._router import Route, Router
 from ._transport import MAX_BATCH_ITEMS
-from ._types import JsonObject, Message, ServeOptions, Subject
+from ._types import Message, ServeOptions
 
 _MAX_ATTEMPTS = 2**32 - 1
 
@@ -46,7 +45,7 @@ class ReplyRoute:
         return self._replies[sender]
 
 
-class ReplyQueue(Router):
+class ReplyQueue:
     def __init__(self, create_consumer: Callable[[ServeOptions], Consumer]) -> None:
         self.name = secrets.token_hex(16)
         # With redeliver, a lost lease returns the unread messages to the queue.
@@ -57,14 +56,14 @@ class ReplyQueue(Router):
             "max_attempts": _MAX_ATTEMPTS,
             "redeliver_delay": 0,
         }
-        super().__init__(create_consumer(options))
+        self.consumer = create_consumer(options)
         # By the request's id, and by its idempotency key.
         self._reply_routes: dict[str, ReplyRoute] = {}
         self._keyed_routes: dict[str, ReplyRoute] = {}
         self._call_count = 0
         self._open_calls: OrderedDict[int, None] = OrderedDict()
-        # Each message has _call_count at its arrival.
-        self._unrouted: OrderedDict[Subject, list[tuple[int, Message]]] = OrderedDict()
+        # By the request's id. Each message has _call_count at its arrival.
+        self._unrouted: OrderedDict[str, list[tuple[int, Message]]] = OrderedDict()
         self._polling: asyncio.Task[None] | None = None
 
     @contextmanager
@@ -92,34 +91,23 @@ class ReplyQueue(Router):
                 self._keyed_routes.pop(key or "", None)
                 self._reply_routes.pop(route.message_id, None)
 
-    def add_task_route(self, task: JsonObject) -> Route:
-        # An earlier deadline belongs to an earlier task with the same idempotency key.
-        self.settle_task(
-            task["id"],
-            "acknowledge",
-            lambda message: bool(message.task and message.task["deadline"] < task["deadline"]),
-        )
-        route = self.add_route(task["id"], task["deadline"])
-        route.request_send_id = task.get("request_send_id")
-        route.expired_count = task.get("expired_count", 0)
-        route.unreported_count = route.expired_count + task.get("evicted_count", 0)
-        self._handle_unrouted_messages(("task", task["id"]))
-        return route
-
     def add_reply_route(self, message_id: str, route: ReplyRoute, call_number: int) -> None:
         route.message_id, self._reply_routes[message_id] = message_id, route
-        self._handle_unrouted_messages(("message", message_id), call_number)
+        for call_count, message in self._unrouted.pop(message_id, []):
+            # A reply that preceded the call may answer an earlier request with the same key.
+            if call_count < call_number:
+                self.consumer.settle_message(message, "reject")
+            else:
+                self._handle_message(message)
 
     async def close(self) -> None:
         if self._polling and self._polling.cancel():
             await asyncio.wait([self._polling])
-            self.fail_routes(ClosedError())
-            self.discard_messages()
+            self._fail_routes(ClosedError())
             self._unrouted.clear()
             await self.consumer.close()
 
-    def fail_routes(self, error: BaseException) -> None:
-        super().fail_routes(error)
+    def _fail_routes(self, error: BaseException) -> None:
         for route in self._reply_routes.values():
             route.set_error(error)
 
@@ -131,36 +119,18 @@ class ReplyQueue(Router):
                 self._settle_unexpected_messages()
         except ZoweaveError as error:
             # The next call polls again.
-            self.fail_routes(error)
-
-    def _handle_unrouted_messages(self, subject: Subject, call_number: int = 0) -> None:
-        for call_count, message in self._unrouted.pop(subject, []):
-            # A reply that preceded the call may answer an earlier request with the same key.
-            if call_count < call_number:
-                self.consumer.settle_message(message, "reject")
-            else:
-                self._handle_message(message)
+            self._fail_routes(error)
 
     def _handle_message(self, message: Message) -> None:
-        kind, subject_id = subject = _get_subject(message)
-        if kind == "task" and subject_id in self._routes:
-            self.route_message(subject_id, message)
-        elif kind == "message" and (route := self._reply_routes.get(subject_id)):
+        request_id = message.reply_to or ""
+        if route := self._reply_routes.get(request_id):
             route.add_reply(message)
             self.consumer.settle_message(message, "acknowledge")
         else:
-            self._unrouted.setdefault(subject, []).append((self._call_count, message))
+            self._unrouted.setdefault(request_id, []).append((self._call_count, message))
 
     def _settle_unexpected_messages(self) -> None:
         oldest_call = next(iter(self._open_calls), self._call_count + 1)
         while self._unrouted and next(iter(self._unrouted.values()))[0][0] < oldest_call:
-            (kind, subject_id), messages = self._unrouted.popitem(last=False)
-            for _, message in messages:
-                if kind == "task":
-                    self.route_message(subject_id, message)
-                else:
-                    self.consumer.settle_message(message, "reject")
-
-
-def _get_subject(message: Message) -> Subject:
-    return ("task", message.task["id"]) if message.task else ("message", message.reply_to or "")
+            for _, message in self._unrouted.popitem(last=False)[1]:
+                self.consumer.settle_message(message, "reject")

@@ -1,9 +1,11 @@
 """An agent's path to its node's outbox, which its calls, tasks and servers share."""
 
+import asyncio
 from urllib.parse import quote
 
 from ._batcher import Batcher
 from ._tracker import Tracker
+from ._transcripts import TranscriptReader
 from ._transport import Transport
 from ._types import (
     JsonObject,
@@ -14,6 +16,7 @@ from ._types import (
     encode_payload,
     to_milliseconds,
 )
+from ._writer import ChunkWriter
 
 
 class Sender:
@@ -23,6 +26,8 @@ class Sender:
         self.transport = transport
         self.agent = agent
         self.tracker = Tracker(transport, agent)
+        self.transcripts = TranscriptReader(transport)
+        self.active_writers: set[ChunkWriter] = set()
         self._batcher = Batcher(transport, agent)
 
     async def submit_message(
@@ -70,29 +75,27 @@ class Sender:
             "timeout_ms": to_milliseconds(options.get("timeout")),
             "queue": options.get("queue"),
             "reply_queue": reply_queue,
+            "use_transcript": True,
         }
         change = await self._batcher.submit_item(
             b'{"task":%b}', _format_target(to, options), request, options
         )
-        task: JsonObject = change["task"]
-        if "idempotency_key" in options:
-            self.tracker.forget_ending(("task", task["id"]))
-        return task
+        return dict(change["task"])
 
     async def submit_task_update(
         self, task_id: str, request: JsonObject, options: SubmitOptions, retry_timeout: float
     ) -> str:
         template = b'{"task_update":{"task":"%b","request":%%b}}' % task_id.encode()
         change = await self._batcher.submit_item(template, task_id, request, options, retry_timeout)
-        if "idempotency_key" in options:
-            self.tracker.record_keyed_send(change["message"])
         return str(change["message"]["id"])
 
-    async def set_task_owner(self, task_id: str, consumer: str) -> JsonObject:
+    async def take_over_task(self, task_id: str, request_send_id: str | None) -> JsonObject:
         path = f"/v1/agents/{self.agent}/tasks/{quote(task_id, safe='')}/owner"
-        return dict(await self.transport.retry_request("POST", path, {"consumer": consumer}))
+        body = {"request_send_id": request_send_id}
+        return dict(await self.transport.retry_request("POST", path, body))
 
     async def wait_until_empty(self) -> None:
+        await asyncio.gather(*(writer.close() for writer in self.active_writers))
         await self._batcher.wait_until_empty()
 
 

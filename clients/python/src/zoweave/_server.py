@@ -7,9 +7,8 @@ from contextlib import suppress
 from functools import partial
 from typing import Any, TypeAlias
 
-from ._consumer import Consumer, Settlement
+from ._consumer import Consumer
 from ._errors import ApiError, UnconfirmedError, ZoweaveError
-from ._router import Router
 from ._sender import Sender
 from ._task import AsyncTask, WorkerTask
 from ._transport import logger
@@ -36,11 +35,8 @@ class AsyncServer:
         self._on_message = on_message
         self._on_task = on_task
         self._consumer = consumer
-        self._router = Router(consumer)
         # The node's limit does not count a handler whose claim it has lost, as in a restore.
         self._waiting: deque[tuple[Message, WorkerTask | None]] = deque()
-        self._tasks: dict[str, WorkerTask] = {}
-        self._released_task_ids: set[str] = set()
         self._is_stopping = False
         self._handlers: set[asyncio.Task[None]] = set()
         self._polling = asyncio.create_task(self._dispatch_messages())
@@ -73,7 +69,6 @@ class AsyncServer:
         if not self._polling.cancelled() and (error := self._polling.exception()):
             logger.error("the server of %s stopped: %s", self._sender.agent, error)
             self._waiting.clear()
-            self._router.fail_routes(error)
             raise error
         if self._handlers:
             self._consumer.stop_claiming()
@@ -94,19 +89,9 @@ class AsyncServer:
         if not context or context["role"] != "worker":
             self._waiting.append((message, None))
         elif context["state"] == "submitted":
-            if earlier := self._tasks.get(context["id"]):
-                earlier._mark_as_superseded()
-            self._router.remove_routes(context["id"])
-            self._sender.tracker.forget_ending(("task", context["id"]))
-            route = self._router.add_route(context["id"])
-            task = self._tasks[context["id"]] = WorkerTask(self._sender, route, message)
-            self._waiting.append((message, task))
-        elif context["id"] in self._tasks:
-            self._router.route_input(context["id"], message)
-        elif context["id"] in self._released_task_ids and context["state"] != "canceled":
-            self._consumer.settle_message(message, "release")
+            self._waiting.append((message, WorkerTask(self._sender, context["id"], message)))
         else:
-            # Input for a handler that no longer runs is rejected, which fails an open task.
+            # Another consumer has left this task. Rejecting its input fails it, if it is open.
             is_input = context["state"] != "canceled"
             self._consumer.settle_message(message, "reject" if is_input else "acknowledge")
         self._start_waiting_handlers()
@@ -116,19 +101,15 @@ class AsyncServer:
             self._is_stopping or len(self._handlers) < self._consumer.concurrency
         ):
             message, task = self._waiting.popleft()
-            if not task:
-                if self._is_stopping:
-                    self._consumer.settle_message(message, "release")
-                else:
-                    self._start_handler(self._run_message_handler(message))
-            elif self._is_stopping or task._ending.done():
-                self._released_task_ids.add(task.id)
-                self._settle_task(message, task, "release")
+            if self._is_stopping or (task and task._ending.done()):
+                self._consumer.settle_message(message, "release")
+            elif not task:
+                self._start_handler(self._run_message_handler(message))
             else:
                 handler = self._start_handler(self._run_task_handler(message, task))
                 # The claim keeps the task with this consumer, and fails it if this process dies.
                 handler.add_done_callback(partial(self._finish_task, message, task))
-                task._ending.add_done_callback(partial(_cancel_interrupted_handler, handler, task))
+                task._ending.add_done_callback(partial(_cancel_interrupted_handler, handler))
 
     def _start_handler(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         handler = asyncio.create_task(coroutine)
@@ -142,13 +123,8 @@ class AsyncServer:
 
     def _finish_task(self, request: Message, task: WorkerTask, _: object) -> None:
         """A rejection makes the node fail a task that would stay open without a handler."""
-        self._settle_task(request, task, "acknowledge" if task._has_ended else "reject")
-
-    def _settle_task(self, request: Message, task: WorkerTask, settlement: Settlement) -> None:
-        self._consumer.settle_message(request, settlement)
-        if self._tasks.get(task.id) is task:
-            del self._tasks[task.id]
-            task._settle_unread_messages()
+        self._consumer.settle_message(request, "acknowledge" if task._has_ended else "reject")
+        task._ending.cancel()
 
     async def _run_message_handler(self, message: Message) -> None:
         is_handled = False
@@ -186,6 +162,8 @@ class AsyncServer:
             if not task._has_ended:
                 reason = "too_large" if code == "too_large" else "handler_error"
                 with suppress(ZoweaveError):
+                    await task.flush()
+                with suppress(ZoweaveError):
                     await task._submit_update({"state": "failed", "reason": reason}, {})
 
 
@@ -205,8 +183,6 @@ async def close_servers(servers: list[AsyncServer], cancel_handlers: bool) -> No
         raise error
 
 
-def _cancel_interrupted_handler(
-    handler: asyncio.Task[None], task: WorkerTask, ending: asyncio.Task[BaseException | None]
-) -> None:
-    if ending.cancelled() or ending.result() or not task._is_finishing:
+def _cancel_interrupted_handler(handler: asyncio.Task[None], ending: asyncio.Task[bool]) -> None:
+    if ending.cancelled() or ending.result():
         handler.cancel()

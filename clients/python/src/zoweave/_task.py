@@ -1,43 +1,91 @@
-"""One side of a task."""
+"""One side of a task: a cursor over its transcript, which the node keeps."""
 
 import asyncio
+import math
 import time
+import weakref
+from collections import deque
 from collections.abc import Mapping
+from contextlib import suppress
 from typing import Self
 
-from ._errors import ApiError, TaskError, UnconfirmedError
-from ._router import Route
+from ._errors import (
+    ApiError,
+    ClosedError,
+    TaskError,
+    TaskRestartedError,
+    UnconfirmedError,
+    ZoweaveError,
+)
 from ._sender import Sender
-from ._types import TERMINAL_STATES, JsonObject, Message, TaskState, encode_payload
+from ._transcripts import EntryFilter, PageFuture
+from ._types import (
+    TERMINAL_STATES,
+    WORKER_REASONS,
+    JsonObject,
+    Message,
+    TaskState,
+    encode_payload,
+)
+from ._writer import ChunkWriter
 
-_QUESTION_STATES = frozenset({"input_required", "auth_required"})
-# Seconds between a waiting reader's queries: while a message is due, and otherwise.
-_DUE_QUERY_DELAY = 1
-_IDLE_QUERY_DELAY = 5
-# Further deferred input counts toward the limit of kept claims, beyond which the task fails.
-_MAX_DEFERRED_COUNT = 64
+# Seconds after which a worker starts to watch for its task's end. A shorter task saves that call.
+_WATCH_DELAY = 0.01
+# The most pages, of about 4 MiB each, that an idle handle fetches at its task's deadline.
+_MAX_PREFETCHED_PAGE_COUNT = 64
 
 
 class AsyncTask:
     """The requester's or the worker's handle of a task. Iterate over it for the peer's messages."""
 
-    def __init__(self, sender: Sender, route: Route, *, is_resumed: bool = False) -> None:
-        self.id = route.task_id
+    def __init__(self, sender: Sender, task_id: str, request_send_id: str | None) -> None:
+        self.id = task_id
+        self.request_send_id = request_send_id
+        """Distinguishes the tasks that share id because an idempotency key was used again."""
         self.is_finished = False
         """This side has sent or received a terminal state."""
+        self.allows_restarts = False
+        """Iteration continues with a worker's next attempt, and raises no TaskRestartedError."""
         self._sender = sender
-        self._route = route
-        self._is_resumed = is_resumed
-        # The event loop's time at which a waiting reader queries the node.
-        self._query_time = 0.0 if is_resumed else None
-        self._question_id: str | None = None
-        self._has_read_question = False
+        self._cursor: JsonObject = {
+            "agent": sender.agent,
+            "task": task_id,
+            "request_send_id": request_send_id,
+        }
+        # The index of the next page. None stands for the first unacknowledged entry.
+        self._next_index: int | None = None
+        # The entries that were read since the last update. None lets the node choose the question.
+        self._read_range: tuple[int, int] | None = None
+        # Each error precedes the messages of its page.
+        self._unread: deque[Message | ZoweaveError] = deque()
+        self._fetches: dict[EntryFilter, tuple[int | None, PageFuture]] = {}
+        self._end: JsonObject | None = None
+        self._writer: ChunkWriter | None = None
         self._retry_deadline = 0.0
+        # The task's deadline as a Unix time, and the prefetch that starts then.
+        self._deadline = math.inf
+        self._prefetch: asyncio.TimerHandle | asyncio.Task[None] | None = None
         # The node has reported the task's end.
         self._has_ended = False
-        # Set before this side submits a terminal state, whose event can overtake the response.
-        self._is_finishing = False
-        self._ending = asyncio.create_task(self._watch_end())
+        # The terminal state that this side has submitted. The task's end can overtake the response.
+        self._final_state: TaskState | None = None
+
+    @classmethod
+    def _from_opening(cls, sender: Sender, info: JsonObject) -> Self:
+        task = cls(sender, info["id"], info.get("request_send_id"))
+        task._next_index, task._read_range = 0, (0, 0)
+        task._schedule_prefetch(info["deadline"])
+        return task
+
+    @classmethod
+    def _from_details(cls, sender: Sender, details: JsonObject, index: int | None) -> Self:
+        task = cls(sender, details["id"], details.get("request_send_id"))
+        task._next_index = details["read_index"] if index is None else index
+        kept = details.get("result") or details.get("question")
+        if kept and kept["index"] < task._next_index:
+            task._unread.append(Message.from_json(kept))
+        task._schedule_prefetch(details["deadline"])
+        return task
 
     async def send_update(
         self,
@@ -49,23 +97,33 @@ class AsyncTask:
     ) -> None:
         """Sends the peer a message, sets the state if given, and waits until it is durable.
 
-        reply_to is the id of the question that it answers: by default, the last one that was read,
-        unless this handle has answered it.
+        reply_to is the id of the question that it answers: by default, the last one that was read
+        since this handle's previous update.
         """
-        request: JsonObject = {"state": state, "payload": encode_payload(payload)}
-        answered_id = None
-        if reply_to in (None, self._question_id):
-            answered_id, self._question_id = self._question_id, None
-        if question_id := reply_to or answered_id:
-            request["reply_to"] = question_id
-        elif self._has_read_question or not self._is_resumed:
-            # Only a resumed handle can answer a question that an earlier handle has read.
-            request["is_follow_up"] = True
-        try:
-            await self._submit_update(request, headers or {})
-        except BaseException:
-            self._question_id = self._question_id or answered_id
-            raise
+        request = {"state": state, "payload": encode_payload(payload), "reply_to": reply_to}
+        if self._writer and state != "canceled":
+            await self._writer.flush()
+        await self._submit_update(request, headers or {})
+
+    async def write(self, chunk: str | bytes) -> None:
+        """Adds chunk to the task's output, which the peer reads as updates without a state.
+
+        Chunks are merged and sent in the background. It waits only while the peer is 16 MiB behind,
+        or 1 MiB is unsent. If a chunk cannot be sent, each later write and update raises its error.
+        """
+        self._writer = self._writer or ChunkWriter(
+            lambda payload: self._submit_update(
+                {"state": None, "payload": encode_payload(payload)}, {}
+            ),
+            self._sender.tracker.wait_for_message,
+            self._sender.active_writers,
+        )
+        await self._writer.write(chunk)
+
+    async def flush(self) -> None:
+        """Waits until all written chunks are durable."""
+        if self._writer:
+            await self._writer.flush()
 
     async def cancel(self) -> None:
         await self.send_update(state="canceled")
@@ -73,14 +131,14 @@ class AsyncTask:
     async def receive_update(self) -> Message | None:
         """Returns the peer's next message, or None after a terminal state was sent or returned.
 
-        Raises TaskError if a node ended the task, and ApiError once if updates have expired or
-        were evicted.
+        Raises TaskError if a node ended the task. Raises ApiError before a gap and
+        TaskRestartedError before a worker's next attempt, and the next read then continues.
         """
-        return await anext(self, None)
+        return await self._read_message("all")
 
     async def wait_for_result(self) -> Message:
         """Skips to the last update and returns it. Raises TaskError unless completed."""
-        while message := await self._read_message(may_skip=True):
+        while message := await self._read_message("result"):
             state = message.task_state
             if state == "completed":
                 return message
@@ -94,215 +152,139 @@ class AsyncTask:
         return self
 
     async def __anext__(self) -> Message:
-        if message := await self._read_message(may_skip=False):
+        if message := await self._read_message("all"):
             return message
         raise StopAsyncIteration
 
-    async def _read_message(self, *, may_skip: bool) -> Message | None:
-        """With may_skip, the task's last message does not wait for earlier ones."""
-        route = self._route
+    def _schedule_prefetch(self, deadline_ms: int) -> None:
+        """The node deletes a task soon after its deadline, but a handle can be read at any time."""
+        self._deadline, reference = deadline_ms / 1000, weakref.ref(self)
+
+        def start_prefetch() -> None:
+            if task := reference():
+                task._prefetch = asyncio.create_task(task._prefetch_pages())
+
+        delay = self._deadline - time.time()
+        self._prefetch = asyncio.get_running_loop().call_later(delay, start_prefetch)
+
+    async def _prefetch_pages(self) -> None:
+        with suppress(ZoweaveError):
+            for _ in range(_MAX_PREFETCHED_PAGE_COUNT):
+                if not self._end:
+                    await self._fetch_page("all")
+
+    async def _read_message(self, entry_filter: EntryFilter) -> Message | None:
         while not self.is_finished:
-            route.has_changed.clear()
-            if route.unreported_count and not may_skip:
-                count, route.unreported_count = route.unreported_count, 0
-                raise ApiError(
-                    "not_found",
-                    f"{count} updates of task {self.id} have expired or were evicted by an earlier"
-                    " reader; read again for the remaining ones",
-                )
-            if self._has_readable_message():
-                message = await self._take_message()
-            elif route.error and not (may_skip and route.has_overflowed):
-                raise route.error
+            if self._sender.transcripts.is_closed:
+                raise ClosedError
+            if self._unread:
+                item = self._unread.popleft()
+                if isinstance(item, Message):
+                    self._record_read(item.index or 0, (item.index or 0) + 1)
+                    self._record_state(item.task_state)
+                    return item
+                is_allowed = self.allows_restarts and isinstance(item, TaskRestartedError)
+                if entry_filter == "all" and not is_allowed:
+                    raise item
+            elif not self._end:
+                await self._fetch_page(entry_filter)
+            elif self._end["state"] == self._final_state:
+                break
             else:
-                try:
-                    async with asyncio.timeout_at(self._query_time):
-                        await route.has_changed.wait()
-                    continue
-                except TimeoutError:
-                    pass
-                message = await self._query_message(may_skip)
-            if message and route.record_read(message):
-                if message.task_state in _QUESTION_STATES:
-                    self._question_id, self._has_read_question = message.id, True
-                self._record_state(message.task_state)
-                return message
+                raise TaskError(self.id, self._end["state"], reason=self._end.get("reason"))
         return None
 
-    def _has_readable_message(self) -> bool:
-        return bool(self._route.messages)
+    async def _fetch_page(self, entry_filter: EntryFilter) -> None:
+        """If it is cancelled, the next call with entry_filter continues its read."""
+        index = self._next_index
+        fetch = self._fetches.get(entry_filter)
+        if not fetch or fetch[0] != index:
+            future = self._sender.transcripts.read_page(
+                self._cursor | {"index": index}, entry_filter
+            )
+            fetch = self._fetches[entry_filter] = (index, future)
+        page = await asyncio.shield(fetch[1])
+        if self._fetches.get(entry_filter) is fetch:
+            del self._fetches[entry_filter]
+        if isinstance(page, ZoweaveError):
+            raise self._convert_error(page)
+        if self._next_index == index and not self._end:
+            self._add_page(page, entry_filter)
 
-    async def _take_message(self) -> Message | None:
-        message = self._route.take_message()
-        self._route.router.settle_message(self.id, message, "acknowledge")
-        return message
+    def _add_page(self, page: JsonObject, entry_filter: EntryFilter) -> None:
+        entries = page["entries"]
+        if entry_filter == "result" and self._next_index is not None:
+            self._record_read(self._next_index, page["next_index"] - len(entries))
+        if count := page.get("lost_count"):
+            cause = f"{count} updates of task {self.id} are lost; read again for the remaining ones"
+            self._unread.append(ApiError("not_found", cause))
+        if page.get("is_restart"):
+            self._unread.append(TaskRestartedError(self.id))
+        self._unread.extend(map(Message.from_json, entries))
+        self._next_index, self._end = page["next_index"], page.get("end")
 
-    async def _query_message(self, may_skip: bool) -> Message | None:
-        """Returns the question or the result that the node keeps, unless updates precede it."""
-        task = await self._sender.tracker.fetch_task(self.id)
-        own_send_id = self._route.request_send_id
-        if own_send_id and task.get("request_send_id") not in (None, own_send_id):
-            if task["deadline"] < (self._route.deadline or 0):
-                # Only a restore brings back an earlier task with this id.
-                raise TaskError(self.id, "failed", reason="restored")
-            raise ApiError("task_ended", f"a later task has the id {self.id}")
-        if (new_count := task.get("expired_count", 0) - self._route.expired_count) > 0:
-            self._route.expired_count += new_count
-            self._route.unreported_count += new_count
-            return None
-        has_ended = task["state"] in TERMINAL_STATES
-        pending_count = task.get("unread_count", 0) + task.get("claimed_count", 0)
-        if self._is_resumed and pending_count and not task.get("has_owner"):
-            # The ownership ended with the consumer's lease.
-            await self._sender.set_task_owner(self.id, self._route.router.consumer.id)
-        if self._route.has_changed.is_set():
-            return None
-        self._schedule_query(_DUE_QUERY_DELAY if pending_count else _IDLE_QUERY_DELAY)
-        fields = task.get("result" if has_ended else "question")
-        if not has_ended:
-            return Message.from_json(fields) if fields and not pending_count else None
-        if fields:
-            # A single pending update is the result itself.
-            return Message.from_json(fields) if may_skip or pending_count <= 1 else None
-        raise TaskError(self.id, task["state"], reason=task.get("reason"))
+    def _record_read(self, start: int, end: int) -> None:
+        if start < end:
+            earlier_start, earlier_end = self._read_range or (start, end)
+            self._read_range = (min(start, earlier_start), max(end, earlier_end))
+            self._sender.transcripts.acknowledge_entries(self._cursor, end)
+
+    def _convert_error(self, error: ZoweaveError) -> ZoweaveError:
+        if isinstance(error, ApiError) and error.code == "not_found":
+            if time.time() > self._deadline:
+                return ApiError("task_ended", f"the node has deleted task {self.id}")
+            # Only a restore erases a task before its deadline.
+            return TaskError(self.id, "failed", reason="restored")
+        return error
 
     async def _submit_update(self, request: JsonObject, headers: Mapping[str, str]) -> str:
         """Returns the id of the update's message."""
-        request["request_send_id"] = self._route.request_send_id
-        self._is_finishing |= request["state"] in TERMINAL_STATES
+        request["request_send_id"] = self.request_send_id
+        request["attempt"] = self._cursor.get("attempt")
+        if read_range := self._read_range:
+            request["read_range"] = {"start": read_range[0], "end": read_range[1]}
+            self._read_range = (read_range[1], read_range[1])
+        if request["state"] in TERMINAL_STATES:
+            self._final_state = request["state"]
         try:
             message_id = await self._sender.submit_task_update(
                 self.id, request, {"headers": headers}, self._retry_deadline - time.monotonic()
             )
-        except (ApiError, UnconfirmedError) as error:
-            cause = error.__cause__ or error
+        except BaseException as error:
+            if read_range and self._read_range:
+                self._read_range = (read_range[0], self._read_range[1])
+            cause = error.__cause__ if isinstance(error, UnconfirmedError) else error
             self._has_ended |= isinstance(cause, ApiError) and cause.code == "task_ended"
             raise
         self._record_state(request["state"])
         return message_id
 
-    def _schedule_query(self, delay: float) -> None:
-        self._query_time = asyncio.get_running_loop().time() + delay
-
     def _record_state(self, state: TaskState | None) -> None:
         if state in TERMINAL_STATES:
             self.is_finished = self._has_ended = True
-            self._route.has_changed.set()
-            self._settle_unread_messages()
-
-    def _settle_unread_messages(self) -> None:
-        self._route.router.settle_task(self.id, "acknowledge")
-
-    async def _watch_end(self) -> BaseException | None:
-        error = await self._sender.tracker.wait_for_end(("task", self.id))
-        self._has_ended |= error is None or isinstance(error, TaskError)
-        if error:
-            self._route.set_error(error)
-        if self._query_time != 0:
-            self._schedule_query(_DUE_QUERY_DELAY)
-        self._route.has_changed.set()
-        return error
+            if self._prefetch:
+                self._prefetch.cancel()
 
 
 class WorkerTask(AsyncTask):
-    """The handle of one attempt at a task.
+    """The handle of one attempt at a task."""
 
-    With redeliver, input that precedes the first question stays claimed until the handler ends, so
-    that the next attempt gets it too. That attempt asks again, and skips the earlier answers.
-    """
-
-    def __init__(self, sender: Sender, route: Route, request: Message) -> None:
-        super().__init__(sender, route)
+    def __init__(self, sender: Sender, task_id: str, request: Message) -> None:
+        super().__init__(sender, task_id, request.request_send_id)
+        self._cursor["attempt"] = request.attempt
         self._retry_deadline = time.monotonic() + request.compute_lifetime()
-        self._is_redelivered = request.redelivered
-        self._attempt = request.attempt
-        route.request_send_id = request.send_id
-        self._asked_ids: set[str] = set()
-        # The length of _asked_ids when this side last read an answer.
-        self._answered_count = 0
-        self._answered_ids: set[str] = set()
-        # Whether the last answer that arrived was to an earlier attempt or an answered question.
-        self._has_skipped_answer = request.has_earlier_answer
-        # The input that followed a skipped answer. It waits while this attempt awaits an answer.
-        self._deferred_inputs: list[Message] = []
-        self._unconfirmed_question_count = 0
-        self._retained_ids: set[str] = set()
-        self._is_superseded = False
+        self._ending = asyncio.create_task(self._watch_end())
 
-    async def _submit_update(self, request: JsonObject, headers: Mapping[str, str]) -> str:
-        request["attempt"] = self._attempt
-        if request["state"] not in _QUESTION_STATES:
-            return await super()._submit_update(request, headers)
-        self._unconfirmed_question_count += 1
-        try:
-            message_id = await super()._submit_update(request, headers)
-            self._asked_ids.add(message_id)
-            return message_id
-        finally:
-            self._unconfirmed_question_count -= 1
-            self._route.has_changed.set()
-
-    def _mark_as_superseded(self) -> None:
-        """Interrupts the handler, because a later one of this server has the task's id."""
+    async def _watch_end(self) -> bool:
+        """Returns whether the handler must stop, since it has not ended the task itself."""
+        await asyncio.sleep(_WATCH_DELAY)
+        page = await asyncio.shield(self._sender.transcripts.read_page(self._cursor, "none"))
+        if isinstance(page, ZoweaveError):
+            self._has_ended |= isinstance(page, ApiError) and page.code in (
+                "not_found",
+                "task_ended",
+            )
+            return True
         self._has_ended = True
-        self._ending.cancel()
-        self._deferred_inputs.clear()
-        self._settle_unread_messages()
-        # The held messages will belong to the later handler.
-        self._is_superseded = True
-
-    def _is_awaiting_answer(self) -> bool:
-        return self._answered_count < len(self._asked_ids)
-
-    def _has_due_input(self) -> bool:
-        return bool(self._deferred_inputs) and not self._is_awaiting_answer()
-
-    def _has_readable_message(self) -> bool:
-        return self._has_due_input() or super()._has_readable_message()
-
-    async def _take_message(self) -> Message | None:
-        route = self._route
-        if self._is_redelivered and self._unconfirmed_question_count:
-            # An answer can overtake the response that tells the question's id.
-            await route.has_changed.wait()
-            return None
-        if self._has_due_input():
-            message = self._deferred_inputs.pop(0)
-            route.router.settle_message(self.id, message, "acknowledge")
-            return message
-        message = route.take_message()
-        if route.router.consumer.redelivers and not (self._asked_ids or message.reply_to):
-            self._retained_ids.add(message.id)
-            route.keep_claim(message, "evict")
-            return message
-        is_foreign = (
-            self._asked_ids and message.reply_to and message.reply_to not in self._asked_ids
-        )
-        is_repeated_answer = message.reply_to in self._answered_ids and self._is_awaiting_answer()
-        self._has_skipped_answer |= is_repeated_answer
-        if message.reply_to and not is_repeated_answer:
-            self._has_skipped_answer = bool(self._is_redelivered and is_foreign)
-            if self._has_skipped_answer:
-                # It stays claimed, and is released with the unread input.
-                route.keep_claim(message, "reject")
-                return None
-            self._answered_count = len(self._asked_ids)
-            if message.reply_to in self._asked_ids:
-                self._answered_ids.add(message.reply_to)
-        elif self._has_skipped_answer and self._is_awaiting_answer() and not message.task_state:
-            self._deferred_inputs.append(message)
-            if len(self._deferred_inputs) > _MAX_DEFERRED_COUNT:
-                route.keep_claim(message, "reject")
-            return None
-        route.router.settle_message(self.id, message, "acknowledge")
-        return message
-
-    def _settle_unread_messages(self) -> None:
-        """The node fails the released input of an ended task as task_ended."""
-        if self._is_superseded:
-            return
-        router = self._route.router
-        router.settle_task(self.id, "acknowledge", lambda message: message.id in self._retained_ids)
-        router.settle_task(self.id, "acknowledge", lambda message: message.task_state == "canceled")
-        router.settle_task(self.id, "release")
-        self._route.messages.clear()
+        reason = page["end"].get("reason")
+        return not self._final_state or (reason is not None and reason not in WORKER_REASONS)

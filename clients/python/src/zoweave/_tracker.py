@@ -1,4 +1,4 @@
-"""Learns when an agent's messages and tasks end, through one event stream.
+"""Learns when an agent's messages end, through one event stream.
 
 An event can precede its waiter or fall into a gap. So each subject that is still open shortly after
 its registration, or after a gap, is queried once. From then on the stream suffices.
@@ -6,11 +6,15 @@ its registration, or after a gap, is queried once. From then on the stream suffi
 
 import asyncio
 from collections import OrderedDict
+from typing import TypeAlias
 
-from ._errors import ApiError, ClosedError, DeliveryError, TaskError
+from ._errors import ClosedError, DeliveryError
 from ._events import EventStream
 from ._transport import MAX_BATCH_ITEMS, Transport
-from ._types import TERMINAL_STATES, WORKER_REASONS, JsonObject, Subject
+from ._types import JsonObject
+
+Subject: TypeAlias = tuple[str, str | None]
+"""The id and the send id of a message. Without the latter, it is whichever message has the id."""
 
 # Most subjects end within this many seconds, and then need no query.
 _QUERY_DELAY = 0.1
@@ -26,15 +30,15 @@ class Tracker:
         self._agent = agent
         self._waiters: dict[Subject, list[asyncio.Future[BaseException | None]]] = {}
         self._unqueried: set[Subject] = set()
-        self._has_unqueried = {"message": asyncio.Event(), "task": asyncio.Event()}
+        self._has_unqueried = asyncio.Event()
         self._recent_endings: OrderedDict[Subject, BaseException | None] = OrderedDict()
         self._send_ids: OrderedDict[str, str | None] = OrderedDict()
         self._unkeyed_ids: OrderedDict[str, None] = OrderedDict()
         self._is_closed = False
         self._background: asyncio.Task[None] | None = None
 
-    async def wait_for_end(self, subject: Subject) -> BaseException | None:
-        """Returns None if the message was delivered, or an application ended the task."""
+    async def _wait_for_end(self, subject: Subject) -> BaseException | None:
+        """Returns None if the message was delivered."""
         if subject in self._recent_endings:
             return self._recent_endings[subject]
         if self._is_closed:
@@ -44,16 +48,12 @@ class Tracker:
         waiter: asyncio.Future[BaseException | None] = asyncio.get_running_loop().create_future()
         self._waiters.setdefault(subject, []).append(waiter)
         self._unqueried.add(subject)
-        self._has_unqueried[subject[0]].set()
+        self._has_unqueried.set()
         return await waiter
-
-    def forget_ending(self, subject: Subject) -> None:
-        """An application can use an idempotency key again after its first message has expired."""
-        self._recent_endings.pop(subject, None)
 
     def record_keyed_send(self, outcome: JsonObject) -> None:
         """From now on, the outcome's id means this send and no other with its idempotency key."""
-        self.forget_ending(("message", outcome["id"]))
+        self._recent_endings.pop((outcome["id"], None), None)
         self._send_ids[outcome["id"]] = outcome.get("send_id")
         self._send_ids.move_to_end(outcome["id"])
         if len(self._send_ids) > _SEND_ID_CAPACITY:
@@ -70,17 +70,8 @@ class Tracker:
     async def wait_for_message(self, message_id: str) -> BaseException | None:
         if message_id not in self._unkeyed_ids:
             # Another process may have used the idempotency key again since that ending.
-            self.forget_ending(("message", message_id))
-        return await self.wait_for_end(_build_subject(message_id, self.get_send_id(message_id)))
-
-    async def fetch_task(self, task_id: str) -> JsonObject:
-        try:
-            path = f"/v1/agents/{self._agent}/tasks/{task_id}"
-            return dict(await self._transport.retry_request("GET", path))
-        except ApiError as error:
-            if error.code != "not_found":
-                raise
-            return {"id": task_id, "state": "failed", "reason": "restored"}
+            self._recent_endings.pop((message_id, None), None)
+        return await self._wait_for_end((message_id, self.get_send_id(message_id)))
 
     async def close(self) -> None:
         self._is_closed = True
@@ -91,49 +82,38 @@ class Tracker:
 
     async def _track_subjects(self) -> None:
         try:
-            request = {"agent": self._agent, "types": ["outcome", "task"]}
+            request = {"agent": self._agent, "types": ["outcome"]}
             stream = await EventStream.open(self._transport, request)
             async with asyncio.TaskGroup() as group:
                 group.create_task(self._read_events(stream))
-                # The node can refuse the queries of tasks while it answers those of messages.
-                for kind in self._has_unqueried:
-                    group.create_task(self._run_queries(kind))
+                group.create_task(self._run_queries())
         except* Exception as errors:
             self._fail_waiters(errors.exceptions[0])
 
     async def _read_events(self, stream: EventStream) -> None:
         async for event in stream:
             if event["type"] == "outcome":
-                self._record_outcome(("message", event["id"]), event)
+                self._record_outcome((event["id"], None), event)
                 if send_id := event.get("send_id"):
-                    self._record_outcome(_build_subject(event["id"], send_id), event)
-            elif event["type"] == "task":
-                self._record_task(event)
+                    self._record_outcome((event["id"], send_id), event)
             elif event["type"] == "gap":
                 self._unqueried.update(self._waiters)
-                for has_unqueried in self._has_unqueried.values():
-                    has_unqueried.set()
+                self._has_unqueried.set()
 
-    async def _run_queries(self, kind: str) -> None:
+    async def _run_queries(self) -> None:
         while True:
-            subjects = {subject for subject in self._unqueried if subject[0] == kind}
-            self._unqueried -= subjects
-            self._has_unqueried[kind].clear()
-            keys = []
-            for _, subject_id in subjects:
-                if kind == "task":
-                    self._record_task(await self.fetch_task(subject_id))
-                else:
-                    message_id, _, send_id = subject_id.partition("/")
-                    keys.append(
-                        {"agent": self._agent, "id": message_id, "send_id": send_id or None}
-                    )
+            keys = [
+                {"agent": self._agent, "id": message_id, "send_id": send_id}
+                for message_id, send_id in self._unqueried
+            ]
+            self._unqueried.clear()
+            self._has_unqueried.clear()
             for start in range(0, len(keys), MAX_BATCH_ITEMS):
                 body = {"messages": keys[start : start + MAX_BATCH_ITEMS]}
                 response = await self._transport.retry_request("POST", "/v1/batch/outcomes", body)
                 for key, outcome in zip(body["messages"], response["items"], strict=True):
-                    self._record_outcome(_build_subject(outcome["id"], key["send_id"]), outcome)
-            await self._has_unqueried[kind].wait()
+                    self._record_outcome((outcome["id"], key["send_id"]), outcome)
+            await self._has_unqueried.wait()
             await asyncio.sleep(_QUERY_DELAY)
 
     def _record_outcome(self, subject: Subject, outcome: JsonObject) -> None:
@@ -144,12 +124,6 @@ class Tracker:
             self._record_end(subject, error)
         elif outcome["state"] == "delivered":
             self._record_end(subject, None)
-
-    def _record_task(self, task: JsonObject) -> None:
-        if (reason := task.get("reason")) and reason not in WORKER_REASONS:
-            self._record_end(("task", task["id"]), TaskError(task["id"], "failed", reason=reason))
-        elif task["state"] in TERMINAL_STATES:
-            self._record_end(("task", task["id"]), None)
 
     def _record_end(self, subject: Subject, error: BaseException | None) -> None:
         self._unqueried.discard(subject)
@@ -168,8 +142,3 @@ class Tracker:
         self._unqueried.clear()
         for subject in list(self._waiters):
             self._wake_waiters(subject, error)
-
-
-def _build_subject(message_id: str, send_id: str | None) -> Subject:
-    """Without a send_id, the subject is whichever message has the id."""
-    return ("message", f"{message_id}/{send_id}" if send_id else message_id)

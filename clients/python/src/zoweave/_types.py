@@ -20,9 +20,6 @@ TERMINAL_STATES = frozenset({"completed", "failed", "canceled", "rejected"})
 # Any other reason means that a node ended the task.
 WORKER_REASONS = frozenset({"handler_error", "too_large"})
 
-Subject: TypeAlias = tuple[Literal["message", "task"], str]
-"""A message or a task of one agent, with its id."""
-
 
 class SubmitOptions(TypedDict, total=False):
     queue: str | None
@@ -124,7 +121,10 @@ class Message:
     task: TaskContext | None
     redelivered: bool
     attempt: int
-    """Counts from 1, and increases when a consumer with redeliver dies with the message."""
+    """Counts from 1, and increases when a consumer with redeliver dies with the message.
+
+    For an update that a task's handle yields, it is the worker's attempt.
+    """
     send_id: str | None = None
     """Distinguishes the messages that share id because an idempotency key was used again."""
     late_reply_to: str | None = None
@@ -133,6 +133,10 @@ class Message:
     """How often the message's task has returned to this server from another one."""
     has_earlier_answer: bool = False
     """For a task's redelivered request: an earlier attempt was offered an answer."""
+    request_send_id: str | None = None
+    """For a task's message, the send_id of the task's request."""
+    index: int | None = None
+    """For an update that a task's handle yields, its index in the task's transcript."""
 
     @classmethod
     def from_json(cls, fields: JsonObject) -> Self:
@@ -157,6 +161,8 @@ class Message:
             late_reply_to=fields.get("late_reply_to"),
             restart_count=fields.get("restart_count", 0),
             has_earlier_answer=fields.get("has_earlier_answer", False),
+            request_send_id=fields.get("request_send_id"),
+            index=fields.get("index"),
         )
 
     def compute_lifetime(self) -> float:

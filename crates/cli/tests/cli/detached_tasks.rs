@@ -62,6 +62,11 @@ async fn assert_stale_answer_fails(reads_in_handler: bool) {
         answer_ids.push(alice.submit_task_update(id, answer).await.unwrap().message.id);
     }
 
+    let handle = run_with_timeout(handles.recv()).await.unwrap();
+    if !reads_in_handler {
+        let answer = run_with_timeout(handle.receive_update()).await.unwrap().unwrap();
+        assert_eq!(answer.id, answer_ids[1]);
+    }
     let outcome = run_with_timeout(alice.wait_for_outcome(answer_ids[0])).await;
     assert!(
         matches!(&outcome, Err(zoweave_client::Error::Failed(failure)) if failure.reason == FailureReason::Skipped),
@@ -70,11 +75,6 @@ async fn assert_stale_answer_fails(reads_in_handler: bool) {
     run_with_timeout(alice.wait_for_outcome(answer_ids[1])).await.unwrap();
 
     // The failure has ended the task at neither node.
-    let handle = run_with_timeout(handles.recv()).await.unwrap();
-    if !reads_in_handler {
-        let answer = run_with_timeout(handle.receive_update()).await.unwrap().unwrap();
-        assert_eq!(answer.id, answer_ids[1]);
-    }
     handle.send_update(Some(TaskState::Completed), "result".into()).await.unwrap();
     run_with_timeout(task.wait_for_result()).await.unwrap();
 }

@@ -14,7 +14,7 @@ use zoweave_client::types::{
     SearchRequest, SendRequest, SettleRequest, SettleStatus, Settlement, TaskId, TaskState,
     UpdateTaskRequest,
 };
-use zoweave_client::{Agent, Client, Consumer, ConsumerOptions};
+use zoweave_client::{Agent, Client, Consumer, ConsumerOptions, ResumeOptions, Task};
 use zoweave_runtime::files::read_text;
 
 use super::archives::open_archives;
@@ -337,4 +337,53 @@ async fn sender_that_is_restored_at_the_upgrade_causes_no_second_run() {
     // Only the claimed messages stay pending.
     let query = Default::default();
     wait_until(async || Ok(sender.client().list_messages(&query).await?.items.len() == 5)).await;
+}
+
+/// Returns the texts up to the first question or the result, with `gap` for lost updates.
+async fn read_task_texts(task: &Task) -> Vec<String> {
+    let mut texts = Vec::new();
+    loop {
+        match run_with_timeout(task.receive_update()).await {
+            Ok(Some(update)) => {
+                texts.push(update.payload.as_text().unwrap().to_owned());
+                if update.task_state() != Some(TaskState::Working) {
+                    return texts;
+                }
+            }
+            Err(error) if error.code() == Some(ErrorCode::NotFound) => texts.push("gap".into()),
+            result => panic!("the read after {texts:?} yielded {result:?}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn unread_updates_questions_and_results_become_entries_of_transcripts() {
+    let mut fixture = Fixture::extract("stopped").await;
+    fixture.federation.start().await.unwrap();
+    let (requester, worker) = (fixture.open_agent(0).await, fixture.open_agent(1).await);
+    let get_task_id =
+        |task: &str| parse_json::<TaskId>(&fixture.history["task_ids"]["node-1"][task]);
+    update_task(&worker, get_task_id("working"), Some(TaskState::Completed), "result").await;
+
+    for (name, expected) in [
+        ("working", &["working 1", "working 2", "result"][..]),
+        ("unread-result", &["unread-result 1"]),
+        ("read-result", &["read-result 1"]),
+        ("question", &["question 1"]),
+    ] {
+        let task = requester.resume_task(get_task_id(name)).await.unwrap();
+        assert_eq!(read_task_texts(&task).await, expected, "{name}");
+        // Release 0.3 did not record whether it had deleted earlier updates.
+        let options = ResumeOptions { index: Some(0), ..Default::default() };
+        let task = requester.resume_task_with(task.id(), options).await.unwrap();
+        assert_eq!(read_task_texts(&task).await, [&["gap"], expected].concat(), "{name}");
+    }
+
+    let task = requester.resume_task(get_task_id("question")).await.unwrap();
+    let question = run_with_timeout(task.receive_update()).await.unwrap().unwrap();
+    task.send_update(None, "answer".into()).await.unwrap();
+    let task = worker.resume_task(task.id()).await.unwrap();
+    let answer = run_with_timeout(task.receive_update()).await.unwrap().unwrap();
+    assert_eq!(answer.reply_to, Some(question.id));
+    fixture.federation.stop().await.unwrap();
 }

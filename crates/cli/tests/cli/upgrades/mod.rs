@@ -105,6 +105,25 @@ async fn stores_and_backups_of_each_format_version_keep_their_contents() {
 }
 
 #[tokio::test]
+async fn open_task_of_each_format_version_continues_through_its_transcript() {
+    for version in RELEASED_FORMAT_VERSIONS {
+        let mut federation = extract_fixture(version).await;
+        federation.start().await.unwrap();
+        let (alice, bob) =
+            (federation.open_agent(0, "alice").await, federation.open_agent(1, "bob").await);
+        let task =
+            bob.resume_task(bob.client().list_tasks(None).await.unwrap()[0].id).await.unwrap();
+        task.send_update(None, "input".into()).await.unwrap();
+        let server = alice.build_server().on_task(|_, task| async move {
+            Ok(task.receive_update().await?.ok_or("no input")?.payload)
+        });
+        let _server = server.start();
+        let result = run_with_timeout(task.wait_for_result()).await.unwrap();
+        assert_eq!(result.payload.as_text(), Some("input"), "version {version}");
+    }
+}
+
+#[tokio::test]
 async fn upgrade_delivers_the_mail_that_waited_at_each_hop() {
     for version in RELEASED_FORMAT_VERSIONS {
         let mut federation = open_archives(version, &["-six-hubs"], 6).await;

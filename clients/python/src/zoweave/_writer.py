@@ -1,0 +1,141 @@
+"""Merges the chunks of a task's output into updates, and holds them back for a slow reader."""
+
+import asyncio
+import time
+from collections import deque
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
+from typing import Any
+
+from ._errors import ClosedError
+
+# The length up to which chunks are merged. A write waits while this much is unsent.
+_MAX_MERGED_LENGTH = 1 << 20
+# The length of the updates that the peer may have left unread. Each counts as at least the minimum.
+_WINDOW_LENGTH = 16 << 20
+_MIN_UPDATE_LENGTH = 4096
+# Updates are this many times as far apart as the node takes for one, so a busy node gets fewer.
+_INTERVAL_FACTOR = 4
+# In seconds.
+_MAX_INTERVAL = 0.05
+
+
+@dataclass(slots=True)
+class _Batch:
+    empty: str | bytes
+    chunks: list[Any] = field(default_factory=list)
+    length: int = 0
+
+
+class ChunkWriter:
+    def __init__(
+        self,
+        submit_chunk: Callable[[object], Awaitable[str]],
+        wait_for_outcome: Callable[[str], Awaitable[object]],
+        active_writers: "set[ChunkWriter]",
+    ) -> None:
+        self._submit_chunk = submit_chunk
+        self._wait_for_outcome = wait_for_outcome
+        self._active_writers = active_writers
+        # A future stands for a call that waits until the batches before it are durable.
+        self._queue: deque[_Batch | asyncio.Future[None]] = deque()
+        self._unsent_length = 0
+        self._error: BaseException | None = None
+        self._sending: asyncio.Task[None] | None = None
+        self._next_send_time = 0.0
+        # The ids and lengths of the updates that may be unread.
+        self._unread: deque[tuple[str, int]] = deque()
+        self._unread_length = 0
+        self._is_closing = False
+        self._window_timeout: asyncio.Timeout | None = None
+
+    async def write(self, chunk: str | bytes) -> None:
+        if not isinstance(chunk, str | bytes | bytearray | memoryview):
+            raise TypeError(f"chunk must be str or bytes, not {type(chunk).__name__}")
+        if self._error:
+            raise self._error
+        if not chunk:
+            return
+        chunk = chunk if isinstance(chunk, str) else bytes(chunk)
+        batch = self._queue[-1] if self._queue else None
+        if not (
+            isinstance(batch, _Batch)
+            and isinstance(chunk, type(batch.empty))
+            and batch.length + len(chunk) <= _MAX_MERGED_LENGTH
+        ):
+            self._queue.append(batch := _Batch("" if isinstance(chunk, str) else b""))
+        batch.chunks.append(chunk)
+        batch.length += len(chunk)
+        self._unsent_length += len(chunk)
+        if not self._sending:
+            self._active_writers.add(self)
+            self._sending = asyncio.create_task(self._send_batches())
+        if self._unsent_length >= _MAX_MERGED_LENGTH:
+            await self.flush()
+
+    async def flush(self) -> None:
+        """Waits until the earlier chunks are durable. The caller then runs before any later one."""
+        if self._sending:
+            self._queue.append(barrier := asyncio.get_running_loop().create_future())
+            await barrier
+        if self._error:
+            raise self._error
+
+    async def close(self) -> None:
+        """Sends the remaining chunks, however much the peer has left unread."""
+        self._is_closing = True
+        if self._window_timeout:
+            self._window_timeout.reschedule(0)
+        if self._sending:
+            await asyncio.wait([self._sending])
+
+    async def _send_batches(self) -> None:
+        try:
+            # An eager task must not end before write has stored it.
+            await asyncio.sleep(0)
+            while self._queue:
+                item = self._queue[0]
+                if isinstance(item, _Batch):
+                    await self._send_batch(item)
+                else:
+                    self._queue.popleft()
+                    if not item.done():
+                        item.set_result(None)
+                        await asyncio.sleep(0)
+        except BaseException as error:
+            # A later update would follow a gap, so each fails too.
+            self._error = error if isinstance(error, Exception) else ClosedError()
+            for item in self._queue:
+                if isinstance(item, asyncio.Future) and not item.done():
+                    item.set_result(None)
+            self._queue.clear()
+        finally:
+            self._sending = None
+            self._active_writers.discard(self)
+
+    async def _send_batch(self, batch: _Batch) -> None:
+        if len(self._queue) == 1 and (delay := self._next_send_time - time.monotonic()) > 0:
+            await asyncio.sleep(delay)
+        if self._unread_length > _WINDOW_LENGTH and not self._is_closing:
+            await self._wait_for_reader()
+        self._queue.popleft()
+        start_time = time.monotonic()
+        message_id = await self._submit_chunk(batch.empty.join(batch.chunks))
+        interval = min(_INTERVAL_FACTOR * (time.monotonic() - start_time), _MAX_INTERVAL)
+        self._next_send_time = start_time + interval
+        self._unsent_length -= batch.length
+        self._unread.append((message_id, max(batch.length, _MIN_UPDATE_LENGTH)))
+        self._unread_length += self._unread[-1][1]
+
+    async def _wait_for_reader(self) -> None:
+        """An update stays pending until it is read. Waits until half of the window is free."""
+        while self._unread_length > _WINDOW_LENGTH // 2:
+            message_id, length = self._unread.popleft()
+            self._unread_length -= length
+        try:
+            async with asyncio.timeout(None) as self._window_timeout:
+                await self._wait_for_outcome(message_id)
+        except TimeoutError:
+            pass
+        finally:
+            self._window_timeout = None

@@ -1,0 +1,120 @@
+/** Merges the chunks of a task's output into updates, and holds them back for a slow reader. */
+
+import { setTimeout as sleep } from "node:timers/promises";
+
+/** The length up to which chunks are merged. A write waits while this much is unsent. */
+const MAX_MERGED_LENGTH = 1 << 20;
+/** The length of the updates that the peer may have left unread. Each counts as at least the minimum. */
+const WINDOW_LENGTH = 16 << 20;
+const MIN_UPDATE_LENGTH = 4096;
+/** Updates are this many times as far apart as the node takes for one, so a busy node gets fewer. */
+const INTERVAL_FACTOR = 4;
+const MAX_INTERVAL_MS = 50;
+
+interface Batch {
+  chunks: (string | Uint8Array)[];
+  length: number;
+}
+
+export class ChunkWriter {
+  /** A function starts a call that must follow the batches before it. */
+  readonly #queue: (Batch | (() => void))[] = [];
+  #unsentLength = 0;
+  #error?: Error;
+  #sending?: Promise<void>;
+  #nextSendTime = 0;
+  /** The updates that may be unread. */
+  readonly #unread: { id: string; length: number }[] = [];
+  #unreadLength = 0;
+  #isClosing = false;
+  #stopWaiting?: () => void;
+
+  constructor(
+    private readonly submitChunk: (payload: unknown) => Promise<string>,
+    private readonly waitForOutcome: (id: string) => Promise<unknown>,
+    private readonly activeWriters: Set<ChunkWriter>,
+  ) {}
+
+  async write(chunk: string | Uint8Array): Promise<void> {
+    if (typeof chunk !== "string" && !(chunk instanceof Uint8Array)) {
+      throw new TypeError(`chunk must be a string or a Uint8Array, not of type ${typeof chunk}`);
+    }
+    if (this.#error) throw this.#error;
+    if (chunk.length === 0) return;
+    let batch = this.#queue.at(-1);
+    if (
+      typeof batch !== "object" ||
+      typeof batch.chunks[0] !== typeof chunk ||
+      batch.length + chunk.length > MAX_MERGED_LENGTH
+    ) {
+      this.#queue.push((batch = { chunks: [], length: 0 }));
+    }
+    // The caller may reuse its buffer.
+    batch.chunks.push(typeof chunk === "string" ? chunk : Buffer.from(chunk));
+    batch.length += chunk.length;
+    this.#unsentLength += chunk.length;
+    this.#sending ??= this.#sendBatches();
+    if (this.#unsentLength >= MAX_MERGED_LENGTH) await this.runInOrder(() => Promise.resolve());
+  }
+
+  /** Starts `call` once the earlier chunks are durable, and before any later one is sent. */
+  runInOrder<T>(call: () => Promise<T>): Promise<T> {
+    const startCall = () => (this.#error ? Promise.reject(this.#error) : call());
+    if (!this.#sending) return startCall();
+    return new Promise((resolve) => this.#queue.push(() => resolve(startCall())));
+  }
+
+  /** Sends the remaining chunks, however much the peer has left unread. */
+  async close(): Promise<void> {
+    this.#isClosing = true;
+    this.#stopWaiting?.();
+    await this.#sending;
+  }
+
+  async #sendBatches(): Promise<void> {
+    this.activeWriters.add(this);
+    // The chunks that the caller writes without a pause form one update.
+    await new Promise(setImmediate);
+    for (let item; (item = this.#queue[0]);) {
+      // After an error, a later update would follow a gap, so each fails too.
+      if (typeof item === "object" && !this.#error) {
+        await this.#sendBatch(item).catch((error: Error) => (this.#error = error));
+      } else {
+        this.#queue.shift();
+        if (typeof item === "function") item();
+      }
+    }
+    this.#sending = undefined;
+    this.activeWriters.delete(this);
+  }
+
+  async #sendBatch(batch: Batch): Promise<void> {
+    const delayMs = this.#nextSendTime - performance.now();
+    if (this.#queue.length === 1 && delayMs > 0) await sleep(delayMs);
+    if (this.#unreadLength > WINDOW_LENGTH && !this.#isClosing) await this.#waitForReader();
+    this.#queue.shift();
+    const [{ chunks }, startTime] = [batch, performance.now()];
+    const payload =
+      typeof chunks[0] === "string" ? chunks.join("") : Buffer.concat(chunks as Uint8Array[]);
+    const id = await this.submitChunk(payload);
+    const intervalMs = Math.min(INTERVAL_FACTOR * (performance.now() - startTime), MAX_INTERVAL_MS);
+    this.#nextSendTime = startTime + intervalMs;
+    this.#unsentLength -= batch.length;
+    const length = Math.max(batch.length, MIN_UPDATE_LENGTH);
+    this.#unread.push({ id, length });
+    this.#unreadLength += length;
+  }
+
+  /** An update stays pending until it is read. Waits until half of the window is free. */
+  async #waitForReader(): Promise<void> {
+    let id = "";
+    while (this.#unreadLength > WINDOW_LENGTH / 2) {
+      const update = this.#unread.shift()!;
+      [id, this.#unreadLength] = [update.id, this.#unreadLength - update.length];
+    }
+    await new Promise<unknown>((resolve) => {
+      this.#stopWaiting = () => resolve(undefined);
+      void this.waitForOutcome(id).then(resolve);
+    });
+  }
+}

@@ -1,0 +1,148 @@
+//! Merges the chunks of a task's output into updates, and holds them back for a slow reader.
+
+use std::collections::VecDeque;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use tokio::sync::{oneshot, watch};
+use tokio::time::Instant;
+
+use crate::types::*;
+use crate::{Error, Result, Task, lock_mutex};
+
+/// The size up to which chunks are merged. A write waits while this much is unsent.
+const MAX_MERGED_BYTES: usize = 1 << 20;
+/// The size of the updates that the peer may have left unread. Each counts as at least the minimum.
+const WINDOW_BYTES: usize = 16 << 20;
+const MIN_UPDATE_BYTES: usize = 4096;
+/// Updates are this many times as far apart as the node takes for one, so a busy node gets fewer.
+const INTERVAL_FACTOR: u32 = 4;
+const MAX_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub(crate) struct ChunkWriter(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    queue: VecDeque<Item>,
+    unsent_bytes: usize,
+    /// A later update would follow a gap, so each fails too.
+    error: Option<Error>,
+    is_sending: bool,
+    next_send_time: Option<Instant>,
+    /// The ids and sizes of the updates that may be unread.
+    unread: VecDeque<(MessageId, usize)>,
+    unread_bytes: usize,
+}
+
+enum Item {
+    Batch(PayloadFormat, Vec<u8>),
+    /// Starts a call that must follow the batches before it.
+    Call(Box<dyn FnOnce(Result<()>) + Send>),
+}
+
+impl ChunkWriter {
+    /// Returns whether the caller must wait until the chunk is sent.
+    pub fn add_chunk(&self, task: &Task, chunk: Payload) -> Result<bool> {
+        if chunk.format == PayloadFormat::Json || chunk.content_type.is_some() {
+            return Err(ApiError::invalid_request(
+                "chunk must be text or bytes, without a content_type",
+            )
+            .into());
+        }
+        let state = &mut *lock_mutex(&self.0);
+        state.error.clone().map_or(Ok(()), Err)?;
+        match state.queue.back_mut() {
+            _ if chunk.bytes.is_empty() => return Ok(false),
+            Some(Item::Batch(format, bytes))
+                if *format == chunk.format
+                    && bytes.len() + chunk.bytes.len() <= MAX_MERGED_BYTES =>
+            {
+                bytes.extend_from_slice(&chunk.bytes);
+            }
+            _ => state.queue.push_back(Item::Batch(chunk.format, chunk.bytes.to_vec())),
+        }
+        state.unsent_bytes += chunk.bytes.len();
+        if !std::mem::replace(&mut state.is_sending, true) {
+            let (task, closing) = (task.clone(), task.agent().register_writer());
+            tokio::spawn(async move { task.writer().send_batches(&task, closing).await });
+        }
+        Ok(state.unsent_bytes >= MAX_MERGED_BYTES)
+    }
+
+    /// Calls `start` once the earlier chunks are durable, and before any later one is sent.
+    pub fn run_in_order<T: Send + 'static, F: FnOnce() -> T + Send + 'static>(
+        &self,
+        start: F,
+    ) -> impl Future<Output = Result<T>> + use<T, F> {
+        let (sender, receiver) = oneshot::channel();
+        let call = move |result: Result<()>| drop(sender.send(result.map(|()| start())));
+        let mut state = lock_mutex(&self.0);
+        if state.is_sending {
+            state.queue.push_back(Item::Call(Box::new(call)));
+        } else {
+            call(state.error.clone().map_or(Ok(()), Err));
+        }
+        async { receiver.await.unwrap_or(Err(Error::Closed)) }
+    }
+
+    /// `closing` changes when the agent closes, which waits until it is dropped.
+    async fn send_batches(&self, task: &Task, mut closing: watch::Receiver<()>) {
+        let mut is_closing = false;
+        while let Some((send_time, awaited_id)) = self.prepare_batch() {
+            if let Some(time) = send_time {
+                tokio::time::sleep_until(time).await;
+            }
+            if let Some(id) = awaited_id.filter(|_| !is_closing) {
+                tokio::select! {
+                    _ = task.agent().wait_for_outcome(id) => {}
+                    _ = closing.changed() => is_closing = true,
+                }
+            }
+            let Some(Item::Batch(format, bytes)) = lock_mutex(&self.0).queue.pop_front() else {
+                continue;
+            };
+            let (size_bytes, start_time) = (bytes.len(), Instant::now());
+            let payload = Payload { format, content_type: None, bytes: bytes.into() };
+            let result =
+                task.submit_change(UpdateTaskRequest { payload, ..Default::default() }).await;
+            let state = &mut *lock_mutex(&self.0);
+            state.unsent_bytes -= size_bytes;
+            state.next_send_time =
+                Some(start_time + (INTERVAL_FACTOR * start_time.elapsed()).min(MAX_INTERVAL));
+            match result {
+                Ok(change) => {
+                    state.unread.push_back((change.message.id, size_bytes.max(MIN_UPDATE_BYTES)));
+                    state.unread_bytes += size_bytes.max(MIN_UPDATE_BYTES);
+                }
+                Err(error) => state.error = Some(error),
+            }
+        }
+    }
+
+    /// Starts the calls before the next batch. Returns the time before which that is not sent, and the
+    /// update that the peer must read first, which frees half of the window.
+    fn prepare_batch(&self) -> Option<(Option<Instant>, Option<MessageId>)> {
+        let state = &mut *lock_mutex(&self.0);
+        let has_failed = state.error.is_some();
+        while let Some(item) =
+            state.queue.pop_front_if(|item| has_failed || matches!(item, Item::Call(_)))
+        {
+            if let Item::Call(call) = item {
+                call(state.error.clone().map_or(Ok(()), Err));
+            }
+        }
+        state.is_sending = !state.queue.is_empty();
+        let (mut awaited_id, is_window_full) =
+            (None, state.is_sending && state.unread_bytes > WINDOW_BYTES);
+        while is_window_full
+            && state.unread_bytes > WINDOW_BYTES / 2
+            && let Some((id, size_bytes)) = state.unread.pop_front()
+        {
+            (awaited_id, state.unread_bytes) = (Some(id), state.unread_bytes - size_bytes);
+        }
+        state
+            .is_sending
+            .then(|| (state.next_send_time.filter(|_| state.queue.len() == 1), awaited_id))
+    }
+}
