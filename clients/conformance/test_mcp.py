@@ -76,7 +76,7 @@ async def test_tools_reach_no_key_and_no_other_agent(model: Model) -> None:
         *("get_own_identity", "list_contacts", "search_directory", "verify_peer"),
         *("send_message", "get_message_outcome", "send_request"),
         *("read_inbox", "read_message", "acknowledge_messages", "reply_to_message"),
-        *("open_task", "update_task", "get_task", "list_open_tasks"),
+        *("open_task", "update_task", "get_task", "read_transcript", "list_open_tasks"),
     }
     identity = await model.call_tool("get_own_identity")
     assert identity == {"name": "alice", "address": model.address, "state": "attached"}
@@ -174,6 +174,20 @@ async def test_only_acknowledged_messages_are_delivered(bob: Driver, alice_node:
         await model.call_tool("acknowledge_messages", handles=[third["handle"]])
     outcomes = bob.take_result()
     assert outcomes[0::2] == ["delivered"] * 2 and outcomes[1]["may_have_been_processed"]
+
+
+async def test_model_reads_a_transcript_from_any_index(model: Model, bob: Driver) -> None:
+    bob.start_server()
+    task = await model.call_tool("open_task", to=bob.address, text="stream")
+    texts: list[str] = []
+    page: Any = {"next_index": 10}
+    while "end" not in page:
+        await asyncio.sleep(0.5)
+        page = await model.call_tool(
+            "read_transcript", task_id=task["id"], index=page["next_index"]
+        )
+        texts += [entry["untrusted_content"] for entry in page["entries"]]
+    assert texts == [*map(str, range(10, 50)), "done"]
 
 
 async def test_model_works_on_a_task(model: Model, bob: Driver) -> None:

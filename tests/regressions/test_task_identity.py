@@ -77,6 +77,7 @@ def test_handler_gets_all_input_that_precedes_its_answer(cluster, trigger, chunk
     [
         ("job", "mcp"),
         ("other", "mcp"),
+        ("job", "request_send_id"),
         pytest.param("job", "http", marks=pytest.mark.known_bug("35.2")),
     ],
 )
@@ -97,7 +98,8 @@ def test_restore_gives_a_task_no_result_of_an_earlier_one(cluster, second_key, i
     if interface == "mcp":
         task = server.call_tool("get_task", task_id=second["id"])
     else:
-        _, task = node.send_request(f"/v1/agents/alice/tasks/{second['id']}")
+        query = "" if interface == "http" else f"?request_send_id={second['request_send_id']}"
+        _, task = node.send_request(f"/v1/agents/alice/tasks/{second['id']}{query}")
     assert_promise("result" not in task, task)
 
 
@@ -122,7 +124,7 @@ def test_handle_reports_the_restore_of_an_earlier_task_with_its_key(cluster):
     [
         ("job", True),
         ("other", True),
-        pytest.param("job", False, marks=pytest.mark.known_bug("35.6")),
+        ("job", False),
     ],
 )
 def test_model_answers_the_question_of_the_next_task(cluster, second_key, reads_result):
@@ -268,7 +270,7 @@ def test_a2a_task_keeps_its_state_when_a_restored_nodes_connector_restarts(tmp_p
         assert_promise(reasons[0] == reasons[1], f"before and after the restart: {reasons=}")
 
 
-@pytest.mark.parametrize("is_restored", [expect_bug("35.8", True), False])
+@pytest.mark.parametrize("is_restored", [True, False])
 def test_iteration_of_a_completed_task_ends_after_its_workers_restore(cluster, is_restored):
     node, peer, task = start_task(cluster)
     backup = peer.create_backup()

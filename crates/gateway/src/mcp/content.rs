@@ -3,7 +3,7 @@
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde_json::{Value, json};
-use zoweave_client::types::{Payload, ReceivedMessage, TaskState};
+use zoweave_client::types::{Payload, ReceivedMessage};
 
 /// The payload bytes in one result, so that a peer cannot fill the model's context. It is a
 /// multiple of 3, so base64 parts can be concatenated.
@@ -17,7 +17,9 @@ pub(super) fn describe_message(handle: &str, message: &ReceivedMessage, offset: 
         "verified_sender": message.sender_address(),
         "accepted_at": message.accepted_at,
         "task": message.task,
-        "request_send_id": (message.task_state() == Some(TaskState::Submitted)).then_some(message.send_id),
+        "request_send_id": message.request_send_id,
+        "index": message.index,
+        "worker_attempt": message.worker_attempt,
         "reply_to": message.reply_to,
         "expects_reply": message.reply_queue.is_some() && message.task.is_none(),
         "redelivered": message.redelivered.then_some(true),

@@ -56,9 +56,8 @@ impl ReadQuestions {
 
     /// Records `message` if it is an unanswered question. `query_id` is the call of `get_task`, if any.
     pub fn record_message(&mut self, message: &ReceivedMessage, query_id: Option<&RequestId>) {
-        let Some(task) = message.task.filter(|task| {
-            matches!(task.state, Some(TaskState::InputRequired | TaskState::AuthRequired))
-        }) else {
+        let Some(task) = message.task.filter(|task| task.state.is_some_and(TaskState::is_question))
+        else {
             return;
         };
         let key = (task.id, message.id);

@@ -9,7 +9,8 @@ use serde::Deserialize;
 use serde_json::json;
 use zoweave_client::generate_name;
 use zoweave_client::types::{
-    ApiError, ErrorCode, OpenTaskRequest, SendId, TaskId, TaskState, UpdateTaskRequest,
+    ApiError, EntryFilter, ErrorCode, OpenTaskRequest, SendId, TaskId, TaskState, TranscriptCursor,
+    TranscriptPage, TranscriptPoll, TranscriptRead, UpdateTaskRequest,
 };
 
 use super::McpServer;
@@ -20,6 +21,8 @@ use super::tool::{
 use super::updates::UpdateBinding;
 
 const MAX_LISTED_TASK_COUNT: usize = 100;
+/// The most entries of a transcript in one result.
+const MAX_ENTRY_COUNT: usize = 20;
 /// How long an update waits for a running node, which needs its hub to confirm the update.
 const UPDATE_TIMEOUT: Duration = Duration::from_secs(40);
 
@@ -56,7 +59,7 @@ struct UpdateArguments {
     is_json: bool,
     /// The handle of the question that the text answers. By default, the last one that you read.
     question_handle: Option<String>,
-    /// Selects among tasks with the same task_id. By default, that of the request that you read or sent.
+    /// Selects among tasks with the same task_id. By default, that of question_handle, or of the request that you read or sent.
     request_send_id: Option<String>,
     /// A unique string. Repeating the call with the same key sends no second update.
     idempotency_key: Option<String>,
@@ -66,6 +69,15 @@ struct UpdateArguments {
 #[serde(deny_unknown_fields)]
 struct GetArguments {
     task_id: String,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+struct TranscriptArguments {
+    task_id: String,
+    /// The index of the first update to return. Pass the previous result's next_index to continue.
+    #[serde(default)]
+    index: u64,
 }
 
 impl McpServer {
@@ -170,8 +182,11 @@ impl McpServer {
         let payload = parse_payload(text, is_json)?;
         let headers = extract_trace_context(&context);
         let send_id = request_send_id.map(|text| parse_argument("request_send_id", &text));
-        let (request_send_id, attempt) =
-            self.inbox.requests.resolve_request(id, send_id.transpose()?)?;
+        let question =
+            question_handle.as_ref().and_then(|handle| self.inbox.get_message(handle).ok());
+        let send_id =
+            send_id.transpose()?.or(question.and_then(|question| question.request_send_id));
+        let (request_send_id, attempt) = self.inbox.requests.resolve_request(id, send_id)?;
         if let Some(send_id) = request_send_id {
             self.inbox.confirm_request(send_id);
         }
@@ -233,6 +248,36 @@ impl McpServer {
                 description[field] = self.inbox.add_message(message, &context)?;
             }
         }
+        build_result(description)
+    }
+
+    /// Returns the updates of a task that you requested, in order, also those that were read before.
+    /// If `is_restart` is true, the worker has started again, and its earlier output is obsolete.
+    #[tool(annotations(read_only_hint = true))]
+    async fn read_transcript(
+        &self,
+        Parameters(arguments): Parameters<TranscriptArguments>,
+        context: CallContext,
+    ) -> ToolResult {
+        let task = parse_argument("task_id", &arguments.task_id)?;
+        let (request_send_id, attempt) = self.inbox.requests.resolve_request(task, None)?;
+        let (agent, index) = (self.agent.name().clone(), Some(arguments.index));
+        let cursor = TranscriptCursor { agent, task, request_send_id, attempt, index };
+        let reads = vec![TranscriptRead { id: 0, cursor, filter: EntryFilter::All }];
+        let poll = TranscriptPoll { reads, ..TranscriptPoll::default() };
+        let query = self.agent.client().poll_transcripts(&poll);
+        let mut page = match limit_query(MAX_CALL_DURATION, query).await?.pop() {
+            Some(result) => Result::<_, ApiError>::from(result.page)?,
+            None => TranscriptPage { next_index: arguments.index, ..TranscriptPage::default() },
+        };
+        let mut entries = std::mem::take(&mut page.entries);
+        if let Some(index) = entries.get(MAX_ENTRY_COUNT).and_then(|entry| entry.index) {
+            (page.next_index, page.end) = (index, None);
+            entries.truncate(MAX_ENTRY_COUNT);
+        }
+        let descriptions = entries.into_iter().map(|entry| self.inbox.add_message(entry, &context));
+        let mut description = json!(page);
+        description["entries"] = descriptions.collect::<Result<_, _>>()?;
         build_result(description)
     }
 
