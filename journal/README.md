@@ -87,6 +87,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [send-identity](send-identity.md) | Distinguishing two sends with one idempotency key |
 | [stream-order](stream-order.md) | One index for a stream's order |
 | [task-ownership](task-ownership.md) | Who gets a task's messages |
+| [task-transcript](task-transcript.md) | Transcripts in the node, readers as cursors, and streamed output |
 | [large-payloads](large-payloads.md) | Sending 16 MiB without delaying small messages |
 | [other-workloads](other-workloads.md) | Workloads other than steady 1 KiB messages |
 | [sparse-links](sparse-links.md) | What 2,000 nearly idle links cost a hub |

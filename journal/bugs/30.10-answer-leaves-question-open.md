@@ -1,6 +1,6 @@
 # 30.10 An answer goes to an obsolete question, and the task keeps showing the open one
 
-State: open
+State: partly fixed
 
 ## Found by
 
@@ -19,7 +19,9 @@ open one for as long as the task lasts.
 
 ## Fix
 
-Two designs were rejected on reading, since each brings back the swapped answers of 21.2. Dropping the
+An update's `read_range` says which entries of the transcript its sender has read, and the node takes the last question among them. The libraries pass it.
+
+For an update with neither that nor `reply_to`, two designs were rejected on reading, since each brings back the swapped answers of 21.2. Dropping the
 superseded questions at `working` also drops the question of a dead attempt when the next one starts, and an update does not tell
 the requester's node its attempt. Dropping them once `GET` has returned a later question lets any observer of the task redirect
 another process's answer.
@@ -31,6 +33,7 @@ answer to Q1 as the answer to Q2 in the second. Refusing the update leaves Q2 op
 
 ## Tests
 
+`answer_belongs_to_the_last_question_of_its_read_range` in `crates/sim/tests/scripted/messaging/transcripts.rs`.
 In `tests/regressions/test_question_binding.py`, expected to fail: `test_answer_closes_the_question_of_the_task`.
 
 ## Cost
@@ -40,4 +43,4 @@ None.
 ## Remaining
 
 If a consumer received a question that the worker then withdrew, and the requester reads the next one only from the task and answers
-it without `reply_to`, the worker gets the answer but the task keeps showing the question as open.
+it without `reply_to` or `read_range`, the worker gets the answer but the task keeps showing the question as open.

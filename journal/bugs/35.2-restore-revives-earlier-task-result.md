@@ -19,8 +19,8 @@ the restore. The MCP server does not compare the response with the request that 
 
 ## Fix
 
-MCP's `get_task` fails as `not_found` if the node's task has another request and an earlier deadline than the one that this run knows.
-In the same case, the query of a requester's handle raises `restored` in all three libraries.
+A query, a transcript's read and a change of owner take `request_send_id`, and fail as `not_found` for a task that the node lacks. Each handle of the
+libraries passes it, and then raises `restored`. MCP's `get_task` compares the deadline with that of the task that this run knows.
 
 ## Tests
 
@@ -33,11 +33,8 @@ None.
 
 ## Remaining
 
-If a node is restored to a backup that holds an earlier task with the same idempotency key, a query by the task's id returns that
+If a node is restored to a backup that holds an earlier task with the same idempotency key, a query without `request_send_id` returns that
 task's state and result, through HTTP, `resume_task` or a later run of the MCP server. The response's `request_send_id` shows it.
 
-The libraries' trackers also know a task only by its id. If a node failed the earlier task, the later one's handle can raise that
-reason, such as `deadline_exceeded`, instead of `restored`. Rust's `wait_for_end` and `check_failure` report the earlier task's end.
-
 The node's query needs the filter of 26.3, but a task does not record whether its request had a key. Without that, the filter would
-also hide the valid results of tasks without one. There was no time to attempt either change.
+also hide the valid results of tasks without one.

@@ -1,6 +1,6 @@
 # 35.6 The MCP server refuses an answer for an open task as `task_ended`
 
-State: partly fixed
+State: fixed
 
 ## Found by
 
@@ -21,17 +21,14 @@ for a request, which a requester never reads.
 A requester's server forgets the request of a task once the model has read that task's end, and then a message with its id and a later deadline.
 The first version did not require the end, and caused bug 42.3.
 
+Each of a task's messages now has its `request_send_id`, so a `question_handle` names the task too. Without a handle the model may still mean the
+first task, and an answer that reaches the wrong one is worse than `task_ended`.
+
 ## Tests
 
 In `tests/regressions/test_task_identity.py`:
-`test_model_answers_the_question_of_the_next_task`.
+`test_model_answers_the_question_of_the_next_task`. Its case with `reads_result=False` fails on 0.3.
 
 ## Cost
 
 None.
-
-## Remaining
-
-If a model has not read the end of a task, its answer in another process's next task with that idempotency key fails as `task_ended` unless it passes `request_send_id`.
-
-The model may still mean the first task, and an answer that reaches the wrong one is worse. The test's case with `reads_result=False` is the expected failure.

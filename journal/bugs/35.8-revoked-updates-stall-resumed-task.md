@@ -1,6 +1,6 @@
 # 35.8 The iteration of a completed task waits until its deadline after the worker's restore
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -18,18 +18,17 @@ them in `unread_count`. A handle yields the stored result only once at most one 
 
 ## Fix
 
-`173b6928` counted such updates as lost. It was undone, because it also skipped updates that the worker's backup held
-([45.1](45.1-handle-skips-resealed-updates.md)). The requester's node cannot tell whether new copies will arrive, so a fix needs a statement from the worker.
+A transcript's reader waits for the new copies until the restored worker has resent nothing for 10 s. The node then keeps each such update as an unverified
+dead letter, and the read reports a gap and continues. A copy that arrives even later is readable at its index.
+
+`173b6928` counted such updates as lost at once. It was undone, because it also skipped updates that the worker's backup held
+([45.1](45.1-handle-skips-resealed-updates.md)).
 
 ## Tests
 
-In `tests/regressions/test_task_identity.py`, expected to fail:
+In `tests/regressions/test_task_identity.py`:
 `test_iteration_of_a_completed_task_ends_after_its_workers_restore`.
 
 ## Cost
 
-None.
-
-## Remaining
-
-If a worker's node is restored while its completed task has two or more unclaimed updates, iterating a resumed handle waits until the task's deadline.
+The iteration waits 10 to 12 s.

@@ -25,4 +25,4 @@ The fix of 35.8 was undone.
 
 ## Cost
 
-Bug 35.8 is open again.
+Bug 35.8 was open again until 0.4.

@@ -1,6 +1,6 @@
 # 5.7 A task's updates are lost or reordered
 
-State: partly fixed
+State: fixed
 
 ## Found by
 
@@ -18,30 +18,20 @@ expired lease ended the claims and the ownership.
 
 ## Fix
 
-A handle acknowledges an update when it reads it, and a close releases the others. The reply consumer uses `redeliver`,
-and handles skip repeated ids. A new owner takes over the task's claims. A replay waits until `unread_count` and the new
-`claimed_count` are 0. A resumed handle becomes the owner again if the new `has_owner` is false. A closing poll claims
-no update, and gives up the consumer's tasks.
+Unread updates stay in the node, in the task's [transcript](../task-transcript.md), and a handle is a cursor over it. Its acknowledgement is an index.
 
-Beyond its limit the reply queue settles unread updates with `evict`. The node counts them, and a resumed handle's first read fails
-with `not_found` instead of omitting them silently.
+Release 0.3 had the handles hold claims, and evicted them beyond 4,096 updates or 64 MiB. `resume_task` then reported an error.
 
 ## Tests
 
 In `clients/conformance/test_task_updates.py`: `test_resumed_task_yields_the_unread_updates`,
-`test_resumed_task_survives_a_lost_lease`, `test_closing_requester_releases_a_resumed_task`,
-`test_resumed_task_reports_evicted_updates`.
-`tests/regressions/test_libraries.py` shows what remains.
+`test_resumed_task_survives_a_lost_connection`, `test_closing_requester_releases_a_resumed_task`,
+`test_resumed_task_yields_a_large_backlog_of_updates`.
+`test_close_keeps_a_large_backlog_of_unread_updates` in `tests/regressions/test_libraries.py` fails on 0.3.
 
 ## Cost
 
-A worker's update stays pending until it is read. A waiting reader of a resumed task queries the node every 5 s. The
-unread replies of a killed process expire instead of failing as `outcome_unknown`.
-
-## Remaining
-
-A requester with over 4,096 unread updates or 64 MiB of them keeps those of its oldest task only in memory. `resume_task` in another
-process then reports an error instead of yielding them, also if the first process had read them after all.
+A worker's update stays pending until it is read.
 
 ## Failed attempts and wrong guesses
 

@@ -10,11 +10,9 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [7.15](7.15-node-disk-grows.md) A node's disk grows without bound
 - [19.2](19.2-delayed-retry-fails.md) A recovered sender's delayed retry fails
 - [19.3](19.3-recovery-fails-untransmitted-messages.md) A recovery without a complete entry fails untransmitted messages
-- [30.10](30.10-answer-leaves-question-open.md) An answer goes to an obsolete question, and the task keeps showing the open one
 - [34.5](34.5-failover-hides-cancellation.md) A canceled task starts after a failover
 - [34.7](34.7-restore-at-upgrade-fails-mail.md) A restore during the upgrade from 0.1 fails the waiting mail
 - [34.9](34.9-upgrade-waits-for-absent-hub.md) The upgrade from 0.2 stops all groups while one of six hubs is down
-- [35.8](35.8-revoked-updates-stall-resumed-task.md) The iteration of a completed task waits until its deadline after the worker's restore
 - [38.1](38.1-slow-clock-delays-expiry.md) A node that starts with a slow clock reports an expiry late
 - [39.1](39.1-hub-restore-fails-crashed-nodes-mail.md) One hub's restore fails the waiting mail of a node that only crashed
 - [39.2](39.2-other-backup-breaks-order.md) A message from another backup arrives after later ones
@@ -40,7 +38,6 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [4.9](4.9-session-log-of-a-rolled-back-majority.md) A node and a majority of its group are rolled back in place (session log)
 - [4.13](4.13-memory-snapshot.md) A memory snapshot is not detected unless its clocks show the gap
 - [5.2](5.2-canceled-task-starts.md) A task that was canceled while its worker was down starts
-- [5.7](5.7-task-updates-lost.md) A task's updates are lost or reordered
 - [5.10](5.10-silent-connection-loses-lease.md) A silently dropped connection loses a live worker's lease
 - [5.15](5.15-late-outcomes-and-deadlines.md) Outcomes and deadlines are late
 - [5.16](5.16-update-leaves-stream-order.md) A task's update leaves its stream's order
@@ -49,7 +46,6 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [7.14](7.14-dishonest-hub-or-flood.md) One dishonest hub or one flood can hide facts and block work
 - [8.6](8.6-export-without-receipts.md) An exported log is invalid, and an alias of a removed hub is unreachable
 - [10.10](10.10-restore-fails-released-messages.md) A restore fails messages that were released before the backup
-- [11.1](11.1-redelivered-task-gets-stale-answer.md) A redelivered task completes with swapped answers
 - [11.8](11.8-stale-attempt-ends-task.md) A worker that lost its task to a redelivery can end it
 - [13.4](13.4-second-identity-after-move.md) A directory from before a move creates a second identity
 - [13.9](13.9-rotation-discards-receipts.md) A rotation and a clean stop discard receipts
@@ -65,6 +61,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [29.9](29.9-replaced-secret-starts-generation.md) The holder of a replaced secret lifts a restored node's blocks
 - [29.11](29.11-former-lists-fill-access-quota.md) Former access lists fill the hub's quota, and later revocations reach no hub
 - [29.12](29.12-emptied-node-trusts-revoked-token.md) An emptied node without its secret gives a revoked token all its rights
+- [30.10](30.10-answer-leaves-question-open.md) An answer goes to an obsolete question, and the task keeps showing the open one
 - [33.4](33.4-conflicting-send-blocks-successor.md) A restored sender's conflicting send blocks its stream while that sender is offline
 - [33.6](33.6-expired-import-fails-retry.md) An expired imported claim fails a new message with `retry`
 - [34.1](34.1-returning-hub-signs-revoked-key.md) A hub that is added again signs a revoked key
@@ -75,7 +72,6 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [34.10](34.10-new-cosigner-lacks-access-list.md) A new cosigner lacks the access list of a stopped node
 - [35.2](35.2-restore-revives-earlier-task-result.md) After a restore, a task shows the result of an earlier task with its key
 - [35.3](35.3-repeated-a2a-message-revives-task.md) A repeated A2A message revives a task that a restore has failed
-- [35.6](35.6-mcp-refuses-answer-for-next-task.md) The MCP server refuses an answer for an open task as `task_ended`
 - [35.7](35.7-library-cannot-cancel-listed-message.md) A library cannot cancel a message that it lists as pending
 
 ## Fixed
@@ -129,6 +125,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [5.4](5.4-closing-worker-rejects-input.md) A closing worker fails tasks that no handler saw
 - [5.5](5.5-blocking-client-rejects-backlog.md) The blocking Python client rejects its backlog after the main thread returns
 - [5.6](5.6-libraries-invent-outcome.md) The libraries report an ended task as `outcome_unknown` or `too_large`
+- [5.7](5.7-task-updates-lost.md) A task's updates are lost or reordered
 - [5.8](5.8-numbers-rounded.md) A handler gets another number than was sent
 - [5.9](5.9-restore-stops-library-workers.md) Library workers stop after a restore that predates their agent
 - [5.11](5.11-worker-stops-for-good.md) A worker stops for good
@@ -184,6 +181,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [10.19](10.19-ready-while-awaiting-notice.md) A node is ready although its agents await a notice
 - [10.20](10.20-cancellation-depends-on-clocks.md) A cancellation withdraws nothing under clock skew
 - [10.21](10.21-other-payload-format-falsely-delivered.md) A used key with another payload format or task state gets the first outcome
+- [11.1](11.1-redelivered-task-gets-stale-answer.md) A redelivered task completes with swapped answers
 - [11.2](11.2-redelivered-task-loses-input.md) A task's input is `delivered` unread, and lost in a redelivery
 - [11.3](11.3-subtask-error-leaves-task-open.md) TypeScript swallows a handler's exception, and its task stays open
 - [11.4](11.4-expose-stop-fails-unsent-calls.md) A clean stop of `a2a expose` fails calls that never reached the agent
@@ -321,6 +319,8 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [35.1](35.1-deferred-input-is-skipped.md) A task completes with a gap in its input
 - [35.4](35.4-answered-question-takes-next-answer.md) An answered question in the MCP inbox takes the next answer
 - [35.5](35.5-mcp-input-closes-unread-question.md) A model's input closes a question that it has not read
+- [35.6](35.6-mcp-refuses-answer-for-next-task.md) The MCP server refuses an answer for an open task as `task_ended`
+- [35.8](35.8-revoked-updates-stall-resumed-task.md) The iteration of a completed task waits until its deadline after the worker's restore
 - [35.9](35.9-rejected-message-blocks-stream-after-restore.md) After a restore, a rejected message blocks its offline sender's next one
 - [35.10](35.10-mcp-answers-question-of-discarded-query.md) The model's answer goes to a question in a discarded `get_task` result
 - [36.1](36.1-relay-drops-read-of-new-member.md) A primary drops the read of a member that it does not know yet
