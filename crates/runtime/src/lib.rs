@@ -6,6 +6,7 @@ pub mod config;
 pub mod descriptors;
 pub mod dialer;
 pub mod driver;
+pub mod event_loop;
 pub mod expiry_clock;
 pub mod federation;
 pub mod files;

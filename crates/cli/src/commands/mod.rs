@@ -109,10 +109,11 @@ impl Cli {
     pub fn run(self) -> Result<ExitCode> {
         zoweave_runtime::process::disable_core_dumps()?;
         let runtime = zoweave_runtime::process::build_runtime()?;
-        let result = runtime.block_on(self.command.run(self.output));
+        let result =
+            zoweave_runtime::event_loop::run_event_loop(&runtime, self.command.run(self.output));
         // A blocked read of stdin or a DNS lookup must not delay the exit.
         runtime.shutdown_background();
-        result
+        result?
     }
 }
 

@@ -310,19 +310,23 @@ impl<M: Machine> Driver<M> {
             self.writer.append(batch);
             self.sync_deadline.get_or_insert(now + LAZY_SYNC_DELAY);
         }
-        if self.runner.awaited_commit().is_some_and(|commit| self.writer.is_buffered(commit))
-            || self.sync_deadline.is_some_and(|deadline| deadline <= now)
-        {
-            self.writer.start_sync();
-            self.timed_commit.get_or_insert_with(|| (self.last_commit, std::time::Instant::now()));
-            self.sync_deadline = None;
-        }
+        let needs_sync =
+            self.runner.awaited_commit().is_some_and(|commit| self.writer.is_buffered(commit))
+                || self.sync_deadline.is_some_and(|deadline| deadline <= now);
+        self.sync_deadline.take_if(|_| needs_sync);
         self.machine_deadline = self.runner.next_timeout();
         // A sleep cannot be told from a suspension, so it is the error in the measurement of one.
         self.idle_deadline = match self.was_disk_full {
             true => self.maintenance_deadline,
             false => now + self.suspension_threshold / 10,
         };
+        if needs_sync {
+            match self.has_work() {
+                true => self.writer.start_sync(),
+                false => self.writer.start_idle_sync(),
+            }
+            self.timed_commit.get_or_insert_with(|| (self.last_commit, std::time::Instant::now()));
+        }
         self.worker_pool.submit_items(self.runner.io_mut().workers.take_started_items());
         self.perform_outputs(step.outputs);
         self.network.finish_step();

@@ -17,6 +17,7 @@ pub(super) mod encoding;
 mod file_system;
 mod filter;
 mod log;
+mod log_load;
 mod memtable;
 mod merge;
 mod reader;

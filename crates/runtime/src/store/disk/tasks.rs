@@ -37,6 +37,8 @@ pub struct StoreTask {
 pub(super) enum TaskKind {
     /// Handles at least the oldest queued request.
     Log,
+    /// As `Log`, for a small commit of a machine that has no other work.
+    IdleLog,
     Checkpoint(Generation, Arc<Memtable>),
     Compaction(Option<Compaction>),
     /// Drops a memtable or deletes segments, which takes too long for the machine's thread.
@@ -101,7 +103,11 @@ impl StoreTask {
 
     /// Returns whether commits wait for it.
     pub fn is_log_task(&self) -> bool {
-        matches!(self.kind, TaskKind::Log)
+        matches!(self.kind, TaskKind::Log | TaskKind::IdleLog)
+    }
+
+    pub(super) fn may_run_inline(&self) -> bool {
+        matches!(self.kind, TaskKind::IdleLog)
     }
 
     pub(super) fn is_release(&self) -> bool {
@@ -112,7 +118,7 @@ impl StoreTask {
     pub fn try_complete(&mut self) -> bool {
         let shared = &*self.shared;
         let result = match &mut self.kind {
-            TaskKind::Log => shared.write_log(),
+            TaskKind::Log | TaskKind::IdleLog => shared.write_log(),
             TaskKind::Checkpoint(generation, rows) => shared.write_checkpoint(*generation, rows),
             TaskKind::Compaction(compaction) => {
                 shared.run_compaction(compaction.take().expect("a compaction is not repeated"))

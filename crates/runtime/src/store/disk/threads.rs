@@ -1,13 +1,18 @@
 //! Runs the log's tasks on one thread, and each other task on a thread of its own, so that a long
 //! compaction delays neither checkpoints nor the merges of newer runs.
+//!
+//! The machine's thread runs a log task itself if it has no other work and [`LogLoad`] allows it.
 
 use std::io;
 use std::sync::mpsc::{self, Sender};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{Builder, JoinHandle};
 use std::time::{Duration, Instant};
 
+use super::log_load::LogLoad;
 use super::tasks::{Executor, StoreTask};
 use crate::allocator::release_free_pages;
+use crate::event_loop;
 
 pub const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// A store whose checkpoints are closer together would fault the released pages in again at once.
@@ -15,18 +20,35 @@ const MIN_PAGE_RELEASE_INTERVAL: Duration = Duration::from_secs(3);
 
 /// Dropping it waits for the submitted tasks.
 pub struct StoreThreads {
-    log_tasks: Option<Sender<StoreTask>>,
+    log_thread: Option<LogThread>,
     threads: Vec<JoinHandle<()>>,
     started_at: Instant,
     last_release_task_at: Instant,
 }
 
+#[derive(Clone)]
+struct LogThread {
+    tasks: Sender<StoreTask>,
+    load: SharedLoad,
+}
+
+#[derive(Clone)]
+struct SharedLoad(Arc<Mutex<LogLoad>>);
+
 impl StoreThreads {
     pub fn start() -> io::Result<Self> {
-        let (log_tasks, receiver) = mpsc::channel();
+        let (tasks, receiver) = mpsc::channel();
+        let load = SharedLoad(Arc::new(LogLoad::new(Instant::now()).into()));
+        let log_thread = Some(LogThread { tasks, load: load.clone() });
+        let run_log_tasks = move || {
+            for mut task in receiver {
+                retry_until_complete(|| load.measure_task(&mut task));
+                load.lock().queued_task_count -= 1;
+            }
+        };
         Ok(Self {
-            log_tasks: Some(log_tasks),
-            threads: vec![spawn_thread("store-log", || complete_tasks(receiver))?],
+            log_thread,
+            threads: vec![spawn_thread("store-log", run_log_tasks)?],
             started_at: Instant::now(),
             last_release_task_at: Instant::now(),
         })
@@ -34,16 +56,16 @@ impl StoreThreads {
 }
 
 impl Executor for StoreThreads {
-    fn submit_task(&mut self, task: StoreTask) -> io::Result<()> {
-        match &self.log_tasks {
-            Some(sender) if task.is_log_task() => sender.send(task).expect("no store task panics"),
+    fn submit_task(&mut self, mut task: StoreTask) -> io::Result<()> {
+        match &self.log_thread {
+            Some(log_thread) if task.is_log_task() => log_thread.submit_task(task),
             _ => {
                 self.threads.retain(|thread| !thread.is_finished());
                 let releases_pages = task.is_release()
                     && std::mem::replace(&mut self.last_release_task_at, Instant::now()).elapsed()
                         >= MIN_PAGE_RELEASE_INTERVAL;
                 self.threads.push(spawn_thread("store-task", move || {
-                    complete_tasks([task]);
+                    retry_until_complete(move || task.try_complete());
                     if releases_pages {
                         release_free_pages();
                     }
@@ -60,10 +82,47 @@ impl Executor for StoreThreads {
 
 impl Drop for StoreThreads {
     fn drop(&mut self) {
-        self.log_tasks = None;
+        event_loop::run_scheduled_call();
+        self.log_thread = None;
         for thread in self.threads.drain(..) {
             let _ = thread.join();
         }
+    }
+}
+
+impl LogThread {
+    fn submit_task(&self, mut task: StoreTask) {
+        let is_inline = task.may_run_inline()
+            && event_loop::can_call_inline()
+            && self.load.lock().allows_inline_sync(Instant::now());
+        if !is_inline {
+            return self.queue_task(task);
+        }
+        let log_thread = self.clone();
+        event_loop::schedule_inline_call(move || {
+            // Only the log's thread waits for disk space.
+            if !log_thread.load.measure_task(&mut task) {
+                log_thread.queue_task(task);
+            }
+        });
+    }
+
+    fn queue_task(&self, task: StoreTask) {
+        self.load.lock().queued_task_count += 1;
+        self.tasks.send(task).expect("no store task panics");
+    }
+}
+
+impl SharedLoad {
+    /// As [`StoreTask::try_complete`].
+    fn measure_task(&self, task: &mut StoreTask) -> bool {
+        let (started_at, is_complete) = (Instant::now(), task.try_complete());
+        self.lock().record_sync(started_at, Instant::now());
+        is_complete
+    }
+
+    fn lock(&self) -> MutexGuard<'_, LogLoad> {
+        self.0.lock().expect("no store task panics")
     }
 }
 
@@ -71,10 +130,8 @@ fn spawn_thread(name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<J
     Builder::new().name(name.to_owned()).spawn(run)
 }
 
-fn complete_tasks(tasks: impl IntoIterator<Item = StoreTask>) {
-    for mut task in tasks {
-        while !task.try_complete() {
-            std::thread::sleep(DISK_FULL_RETRY_INTERVAL);
-        }
+fn retry_until_complete(mut try_complete: impl FnMut() -> bool) {
+    while !try_complete() {
+        std::thread::sleep(DISK_FULL_RETRY_INTERVAL);
     }
 }

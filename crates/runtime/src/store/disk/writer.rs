@@ -30,6 +30,8 @@ const CHECKPOINT_DELAY: Duration = Duration::from_secs(5);
 const MAX_GENERATION_AGE: Duration = Duration::from_mins(1);
 /// How much may wait for a sync before the writer asks for backpressure.
 const MAX_UNSYNCED_BYTES: usize = 64 << 20;
+/// A larger commit shows that the machine is busy, even between two inputs.
+const MAX_IDLE_SYNC_BYTES: usize = 32 << 10;
 /// Checkpoints wait for the compactions at this many runs, which bounds the cost of a read.
 const MAX_RUN_COUNT: usize = 48;
 
@@ -122,10 +124,16 @@ impl Writer {
 
     /// Starts making the buffered batches durable. The status reports the result.
     pub fn start_sync(&mut self) {
-        if !self.buffered_batches.is_empty() {
-            let batches = std::mem::take(&mut self.buffered_batches);
-            self.send_log_request(LogRequest::Append(batches));
-        }
+        self.submit_batches(TaskKind::Log);
+    }
+
+    /// As [`Self::start_sync`], for a caller that has no other work. Its thread may then run the sync.
+    pub fn start_idle_sync(&mut self) {
+        let unsynced_bytes = self.appended_bytes - self.status.borrow().durable_bytes;
+        self.submit_batches(match unsynced_bytes {
+            ..=MAX_IDLE_SYNC_BYTES => TaskKind::IdleLog,
+            _ => TaskKind::Log,
+        });
     }
 
     /// Makes every appended batch durable, and waits until the writer has capacity.
@@ -207,7 +215,7 @@ impl Writer {
         self.start_sync();
         let memtable = std::mem::take(&mut self.layers.lock().active);
         self.layers.lock().frozen = Some(Arc::new(memtable));
-        self.send_log_request(LogRequest::Rotate);
+        self.send_log_request(LogRequest::Rotate, TaskKind::Log);
 
         self.generation += 1;
         self.generation_bytes = 0;
@@ -259,9 +267,16 @@ impl Writer {
         }
     }
 
-    fn send_log_request(&mut self, request: LogRequest) {
+    fn submit_batches(&mut self, kind: TaskKind) {
+        if !self.buffered_batches.is_empty() {
+            let batches = std::mem::take(&mut self.buffered_batches);
+            self.send_log_request(LogRequest::Append(batches), kind);
+        }
+    }
+
+    fn send_log_request(&mut self, request: LogRequest, kind: TaskKind) {
         self.log_requests.send(request).expect("self.shared holds the receiver");
-        self.submit_task(TaskKind::Log);
+        self.submit_task(kind);
     }
 
     /// The status reports a failure.
