@@ -59,6 +59,7 @@ struct EncodedContent {
 /// Envelopes of version 0.1 have an optional `predecessor` here, which decodes as one of the first
 /// two variants.
 #[derive(Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "each new message has the largest variant")]
 enum CopyFields {
     Empty,
     Predecessor(MessageId),
@@ -70,7 +71,7 @@ enum CopyFields {
         predecessor: Option<MessageId>,
         token_offer: Option<TokenOffer>,
         send: Option<SendIdentity>,
-        expiry_chain: Vec<(MessageId, Timestamp)>,
+        expiry_chain: ExpiryChain,
         is_withdrawn: bool,
     },
 }
@@ -220,8 +221,8 @@ impl From<MessageContent> for EncodedContent {
         let MessageContent { sender_fence, recipient_sequence_number, queue, task, body, .. } =
             content;
         let MessageContent { predecessor, token_offer, send, is_withdrawn, .. } = content;
-        let expiry_chain = Vec::from(content.expiry_chain);
-        let copy_fields = if send.is_some() || is_withdrawn || !expiry_chain.is_empty() {
+        let expiry_chain = content.expiry_chain;
+        let copy_fields = if send.is_some() || is_withdrawn || expiry_chain.get_first().is_some() {
             CopyFields::WithIdentity { predecessor, token_offer, send, expiry_chain, is_withdrawn }
         } else if let Some(token_offer) = token_offer {
             CopyFields::WithToken { predecessor, token_offer }
@@ -250,10 +251,7 @@ impl From<EncodedContent> for MessageContent {
                 send,
                 expiry_chain,
                 is_withdrawn,
-            } => {
-                let expiry_chain = expiry_chain.into();
-                Self { predecessor, token_offer, send, expiry_chain, is_withdrawn, ..content }
-            }
+            } => Self { predecessor, token_offer, send, expiry_chain, is_withdrawn, ..content },
         }
     }
 }

@@ -1,6 +1,8 @@
 //! Lets a recipient continue a stream whose earlier messages expired in transit, without their sender.
 
-use serde::{Deserialize, Serialize};
+use serde::de::{SeqAccess, Visitor};
+use serde::ser::SerializeSeq;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{MessageId, Timestamp};
 
@@ -8,8 +10,7 @@ const MAX_LENGTH: usize = 6;
 
 /// Earlier messages of one stream, nearest first. Each has a time by which it has expired, and so have
 /// all messages between it and the next element. An empty chain states nothing.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Vec<(MessageId, Timestamp)>", into = "Vec<(MessageId, Timestamp)>")]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct ExpiryChain([Option<(MessageId, Timestamp)>; MAX_LENGTH]);
 
 impl ExpiryChain {
@@ -26,7 +27,7 @@ impl ExpiryChain {
             let (_, time) = elements.remove(index + 1);
             elements[index].1 = time.max(elements[index].1);
         }
-        elements.into()
+        elements.into_iter().collect()
     }
 
     pub fn has_several_elements(&self) -> bool {
@@ -54,15 +55,33 @@ impl FromIterator<(MessageId, Timestamp)> for ExpiryChain {
     }
 }
 
-impl From<Vec<(MessageId, Timestamp)>> for ExpiryChain {
-    fn from(elements: Vec<(MessageId, Timestamp)>) -> Self {
-        elements.into_iter().collect()
+/// As a vector of its elements, without allocating one.
+impl Serialize for ExpiryChain {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut elements = self.0.iter().flatten();
+        let mut sequence = serializer.serialize_seq(Some(elements.clone().count()))?;
+        elements.try_for_each(|element| sequence.serialize_element(element))?;
+        sequence.end()
     }
 }
 
-impl From<ExpiryChain> for Vec<(MessageId, Timestamp)> {
-    fn from(chain: ExpiryChain) -> Self {
-        chain.0.into_iter().flatten().collect()
+impl<'de> Deserialize<'de> for ExpiryChain {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_seq(ElementVisitor)
+    }
+}
+
+struct ElementVisitor;
+
+impl<'de> Visitor<'de> for ElementVisitor {
+    type Value = ExpiryChain;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("a sequence of message ids with their expiries")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<ExpiryChain, A::Error> {
+        std::iter::from_fn(|| elements.next_element().transpose()).collect()
     }
 }
 

@@ -1,6 +1,10 @@
 //! Fixed-size values that are raw bytes on the wire and text in JSON, TOML and logs.
 
-use serde::de::{Error, Visitor};
+use std::fmt::Display;
+use std::marker::PhantomData;
+use std::str::FromStr;
+
+use serde::de::{Deserializer, Error, Visitor};
 
 use crate::cesr;
 
@@ -21,10 +25,10 @@ pub enum TextFormat {
 }
 
 impl TextFormat {
-    pub fn encode(self, bytes: &[u8]) -> String {
+    pub fn encode(self, bytes: &[u8]) -> cesr::Text {
         match self {
-            Self::Hex => hex::encode(bytes),
-            Self::Cesr(code) => cesr::encode(code, bytes).as_str().to_owned(),
+            Self::Hex => cesr::Text::encode_hex(bytes),
+            Self::Cesr(code) => cesr::encode(code, bytes),
         }
     }
 
@@ -34,7 +38,10 @@ impl TextFormat {
         text: &str,
     ) -> Result<[u8; N], ParseError> {
         let bytes = match self {
-            Self::Hex => hex::decode(text).ok().and_then(|bytes| bytes.try_into().ok()),
+            Self::Hex => {
+                let mut bytes = [0; N];
+                hex::decode_to_slice(text, &mut bytes).ok().map(|()| bytes)
+            }
             Self::Cesr(code) => cesr::decode(code, text),
         };
         bytes.ok_or_else(|| ParseError {
@@ -54,6 +61,27 @@ impl TextFormat {
 pub fn iterate_words<const N: usize>(bytes: &[u8; N]) -> impl Iterator<Item = u64> {
     const { assert!(N.is_multiple_of(size_of::<u64>())) };
     bytes.as_chunks().0.iter().map(|word| u64::from_be_bytes(*word))
+}
+
+/// Parses a string without copying it first.
+pub fn deserialize_text<'de, D: Deserializer<'de>, T: FromStr<Err: Display>>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    deserializer.deserialize_str(TextVisitor(PhantomData))
+}
+
+struct TextVisitor<T>(PhantomData<T>);
+
+impl<T: FromStr<Err: Display>> Visitor<'_> for TextVisitor<T> {
+    type Value = T;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("a string")
+    }
+
+    fn visit_str<E: Error>(self, text: &str) -> Result<T, E> {
+        text.parse().map_err(E::custom)
+    }
 }
 
 pub struct ArrayVisitor<const N: usize>;
@@ -111,7 +139,7 @@ macro_rules! define_byte_array {
 
         impl std::fmt::Display for $name {
             fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-                formatter.pad(&$format.encode(&self.0))
+                formatter.pad($format.encode(&self.0).as_str())
             }
         }
 
@@ -132,7 +160,7 @@ macro_rules! define_byte_array {
         impl serde::Serialize for $name {
             fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
                 if serializer.is_human_readable() {
-                    serializer.collect_str(self)
+                    serializer.serialize_str($format.encode(&self.0).as_str())
                 } else {
                     serializer.serialize_bytes(&self.0)
                 }
@@ -142,9 +170,7 @@ macro_rules! define_byte_array {
         impl<'de> serde::Deserialize<'de> for $name {
             fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
                 if deserializer.is_human_readable() {
-                    <String as serde::Deserialize>::deserialize(deserializer)?
-                        .parse()
-                        .map_err(serde::de::Error::custom)
+                    $crate::byte_array::deserialize_text(deserializer)
                 } else {
                     deserializer.deserialize_bytes($crate::byte_array::ArrayVisitor).map(Self)
                 }

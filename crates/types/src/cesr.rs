@@ -14,6 +14,12 @@ pub struct Text {
 }
 
 impl Text {
+    pub(crate) fn encode_hex(value: &[u8]) -> Self {
+        let (mut bytes, length) = ([0; MAX_TEXT_BYTES], 2 * value.len());
+        hex::encode_to_slice(value, &mut bytes[..length]).expect("length is that of the digits");
+        Self { bytes, length }
+    }
+
     pub fn as_str(&self) -> &str {
         str::from_utf8(&self.bytes[..self.length]).expect("codes and base64url are ASCII")
     }
@@ -36,7 +42,9 @@ pub fn encode(code: &str, value: &[u8]) -> Text {
 /// Reverses [`encode`]. Returns `None` for another code, another length or nonzero pad bits.
 pub fn decode<const N: usize>(code: &str, text: &str) -> Option<[u8; N]> {
     let digits = text.strip_prefix(code)?;
-    let padded = URL_SAFE_NO_PAD.decode("A".repeat(code.len()) + digits).ok()?;
-    let (padding, value) = padded.split_at_checked(code.len())?;
+    let (mut padded_text, mut padded) = ([b'A'; MAX_TEXT_BYTES], [0; MAX_PADDED_BYTES]);
+    padded_text.get_mut(code.len()..text.len())?.copy_from_slice(digits.as_bytes());
+    let length = URL_SAFE_NO_PAD.decode_slice(&padded_text[..text.len()], &mut padded).ok()?;
+    let (padding, value) = padded[..length].split_at_checked(code.len())?;
     padding.iter().all(|byte| *byte == 0).then(|| value.try_into().ok())?
 }

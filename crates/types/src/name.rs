@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::byte_array::deserialize_text;
 
 /// Long enough for a prefix and a UUID, and short enough to store with each message.
 pub const MAX_NAME_LENGTH: usize = 64;
 
 /// A label that is safe in a URL path, a log line and a terminal. Letter case is ignored.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, utoipa::ToSchema)]
-#[serde(try_from = "String")]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, utoipa::ToSchema)]
 #[schema(value_type = String, pattern = "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$")]
 pub struct Name(Arc<str>);
 
@@ -37,7 +38,16 @@ impl std::str::FromStr for Name {
         if !is_valid {
             return Err(NameError { text: text.chars().take(2 * MAX_NAME_LENGTH).collect() });
         }
-        Ok(Self(text.to_ascii_lowercase().into()))
+        Ok(Self(match text.bytes().any(|byte| byte.is_ascii_uppercase()) {
+            true => text.to_ascii_lowercase().into(),
+            false => text.into(),
+        }))
+    }
+}
+
+impl<'de> Deserialize<'de> for Name {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserialize_text(deserializer)
     }
 }
 

@@ -23,6 +23,8 @@ const KEY_LIFETIME: Duration = Duration::from_mins(15);
 const MIN_SHARED_SIGNATURE_COUNT: usize = 4;
 /// A proof then has at most 256 bytes.
 const MAX_TREE_LEAF_COUNT: usize = 256;
+/// Fits an encoded header and an authentication.
+const BUFFER_BYTES: usize = 768;
 
 pub struct SealRequest<'a> {
     pub header: EnvelopeHeader,
@@ -180,34 +182,36 @@ fn seal_tree(
     batch: &[PreparedRequest],
     signing_key: &SigningKey,
 ) -> Vec<Result<Envelope, SealError>> {
-    let headers: Vec<_> = batch.iter().map(|item| codec::encode(&item.request.header)).collect();
-    let leaves: Vec<_> = std::iter::zip(batch, &headers)
-        .map(|(PreparedRequest { salt, request, .. }, header)| {
-            hash_leaf(salt, header, [&request.content.head, &request.content.tail])
-        })
-        .collect();
+    let mut buffer = Vec::with_capacity(BUFFER_BYTES);
+    let hash_request = |PreparedRequest { salt, request, .. }: &PreparedRequest| {
+        buffer.clear();
+        codec::encode_into(&request.header, &mut buffer);
+        hash_leaf(salt, &buffer, [&request.content.head, &request.content.tail])
+    };
+    let leaves = batch.iter().map(hash_request).collect();
     let tree = DigestTree::new(leaves);
     let root_signature = signing_key.sign(Domain::Envelope, &SignedValue::Root(tree.root()));
-    (batch.iter().zip(&headers).zip(0..=u8::MAX))
-        .map(|((item, encoded_header), leaf_index)| {
+    (batch.iter().zip(0..=u8::MAX))
+        .map(|(item, leaf_index)| {
             let PreparedRequest { ref request, salt, delegation, .. } = *item;
             let transport_key =
                 item.transport_key.as_ref().ok_or(SealError(request.encryption_key))?;
             let proof = tree.build_proof(leaf_index);
-            let authentication = codec::encode(&Authentication {
-                salt,
-                leaf_index,
-                proof,
-                root_signature,
-                delegation,
-            });
+            let authentication =
+                Authentication { salt, leaf_index, proof, root_signature, delegation };
+            buffer.clear();
+            codec::encode_into(&request.header, &mut buffer);
+            let header_length = buffer.len();
+            codec::encode_into(&authentication, &mut buffer);
+            let (encoded_header, authentication) = buffer.split_at(header_length);
             // The signature depends on every leaf and on the signer, so it determines the plaintext.
-            let plaintext_digest =
-                Digest::hash_bytes(&[&root_signature.0[..32], &[leaf_index]].concat());
+            let mut digest_input = [leaf_index; 33];
+            digest_input[..32].copy_from_slice(&root_signature.0[..32]);
+            let plaintext_digest = Digest::hash_bytes(&digest_input);
             let sealed = transport_key.encrypt(
                 encoded_header,
                 plaintext_digest,
-                [&authentication, &request.content.head, &request.content.tail],
+                [authentication, &request.content.head, &request.content.tail],
             );
             Ok(Envelope {
                 header: request.header,

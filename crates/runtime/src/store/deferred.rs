@@ -28,7 +28,7 @@ impl Store {
         table: &Table<K, V>,
         key: &K,
     ) -> Option<DeferredValue<V>> {
-        let source = self.check_read(self.backend.get_deferred(&table.encode_key(key)))??;
+        let source = self.check_read(self.backend.get_deferred(&self.encode_key(table, key)))??;
         Some(DeferredValue { table_id: table.id, source, value_type: PhantomData })
     }
 

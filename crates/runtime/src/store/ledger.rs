@@ -13,6 +13,7 @@ use std::fmt;
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use zoweave_protocol::collections::HashMap;
 
 use super::{Key, Store, Table, Write, table_ids};
@@ -37,7 +38,7 @@ pub struct AccountKind(pub &'static str);
 #[derive(Debug, Clone)]
 pub struct Account {
     path: Vec<u8>,
-    levels: Vec<Level>,
+    levels: SmallVec<[Level; 3]>,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -94,11 +95,11 @@ pub(super) struct Ledger {
 
 /// The depth and then the path, so that siblings are adjacent.
 #[derive(PartialEq, Eq, Hash)]
-struct AccountKey(Vec<u8>);
+struct AccountKey(SmallVec<[u8; 128]>);
 
 impl Account {
     pub fn root() -> Self {
-        Self { path: Vec::with_capacity(128), levels: Vec::new() }
+        Self { path: Vec::with_capacity(128), levels: SmallVec::new() }
     }
 
     /// All accounts of one `kind` below one parent must have the same type of `key`.
@@ -119,7 +120,9 @@ impl Account {
     /// Iterates from the root's child to this account.
     fn iterate_keys(&self) -> impl DoubleEndedIterator<Item = AccountKey> {
         (self.levels.iter().enumerate()).map(|(depth, level)| {
-            AccountKey([&[depth as u8], &self.path[..level.path_length]].concat())
+            let mut key = SmallVec::from_slice(&[depth as u8]);
+            key.extend_from_slice(&self.path[..level.path_length]);
+            AccountKey(key)
         })
     }
 
@@ -212,13 +215,13 @@ impl Store {
         limit: usize,
     ) -> Vec<(K, Usage)> {
         let AccountKey(prefix) = parent.clone().child(kind, &()).to_key();
-        let (mut start, mut end) = (prefix.clone(), prefix.clone());
+        let (mut start, mut end) = (prefix.to_vec(), prefix.clone());
         if let Some(key) = after {
             key.encode_key(&mut start);
             start.push(0);
         }
         end[prefix.len() - 1] += 1;
-        (self.scan(&USAGE, AccountKey(start)..AccountKey(end), limit).into_iter())
+        (self.scan(&USAGE, AccountKey(start.into())..AccountKey(end), limit).into_iter())
             .filter_map(|(key, usage)| {
                 let key = K::decode_key(&mut &key.0[prefix.len()..]);
                 Some((self.check_decoded(&USAGE, key)?, usage))
@@ -306,7 +309,7 @@ impl Key for AccountKey {
     }
 
     fn decode_key(bytes: &mut &[u8]) -> Option<Self> {
-        Some(Self(std::mem::take(bytes).to_vec()))
+        Some(Self(SmallVec::from_slice(std::mem::take(bytes))))
     }
 }
 

@@ -15,7 +15,7 @@ mod restore_mark;
 mod table;
 pub(crate) mod table_ids;
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{OnceCell, RefCell, RefMut};
 use std::ops::{Bound, RangeBounds};
 
 use bytes::Bytes;
@@ -199,10 +199,14 @@ impl Store {
         key: &K,
         read_value: &mut dyn FnMut(EncodedValue),
     ) {
+        self.check_read(self.backend.get(&self.encode_key(table, key), read_value));
+    }
+
+    fn encode_key<K: Key, V>(&self, table: &Table<K, V>, key: &K) -> RefMut<'_, Vec<u8>> {
         let mut buffer = self.key_buffer.borrow_mut();
         buffer.clear();
         table.append_key(key, &mut buffer);
-        self.check_read(self.backend.get(&buffer, read_value));
+        buffer
     }
 
     fn write<K: Key, V>(&mut self, table: &Table<K, V>, key: &K, value: Option<&impl Serialize>) {
