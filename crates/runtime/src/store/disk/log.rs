@@ -42,6 +42,10 @@ const RECORDS_PER_HEADER_UPDATE: u64 = 64;
 /// A part of this size gets a write call of its own instead of a copy into the record's buffer.
 const MIN_UNCOPIED_PART_BYTES: usize = 64 << 10;
 
+/// A file grows by writes of this size. Linux caches a write in folios up to its size, and each later
+/// commit walks all blocks of its folio, which takes 60 µs for 2 MiB.
+static ZEROS: [u8; 32 << 10] = [0; _];
+
 #[derive(Clone, Copy)]
 struct FileHeader {
     generation: Generation,
@@ -152,8 +156,10 @@ impl LogFile {
             // The ledger does not count the zeros, so they must fit in its reserve on any disk.
             let growth_bytes = (self.file_length / 4).clamp(MIN_FILE_BYTES, MAX_GROWTH_BYTES);
             let new_length = required_length + growth_bytes;
-            let zeros = vec![0; (new_length - required_length) as usize];
-            self.file.write_bytes(required_length, &zeros)?;
+            for offset in (required_length..new_length).step_by(ZEROS.len()) {
+                let length = ZEROS.len().min((new_length - offset) as usize);
+                self.file.write_bytes(offset, &ZEROS[..length])?;
+            }
             self.file.sync()?;
             self.file_length = new_length;
         }
