@@ -16,7 +16,7 @@ use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 
 use super::merge::{Cursor, take_next};
-use super::run::Value;
+use super::run::{Value, compute_key_prefix};
 use crate::store::batch::{EncodedValue, MAX_SMALL_VALUE_BYTES, Write};
 use crate::store::{Direction, KeyRange, StoreError};
 
@@ -132,9 +132,14 @@ impl Memtable {
     /// Iterates over all tables in key order, and takes no lock that a scan could wait for.
     pub fn iterate_rows(&self) -> impl Iterator<Item = (&[u8], Value<'_>)> {
         self.tables.iter().flat_map(|table| {
-            let mut rows = Vec::from_iter(&table.rows);
-            rows.sort_unstable_by_key(|row| table.contents.get_key(row.key));
-            rows.into_iter().map(|row| table.contents.convert_row(row))
+            let get_key = |row: &Row| table.contents.get_key(row.key);
+            let mut rows = Vec::from_iter(
+                table.rows.iter().map(|row| (compute_key_prefix(get_key(row)), row)),
+            );
+            rows.sort_unstable_by(|(left_prefix, left), (right_prefix, right)| {
+                left_prefix.cmp(right_prefix).then_with(|| get_key(left).cmp(get_key(right)))
+            });
+            rows.into_iter().map(|(_, row)| table.contents.convert_row(row))
         })
     }
 }

@@ -2,7 +2,7 @@
 //! index of its data blocks. Only the list stays in memory, at about 0.1% of the blocks' size.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::codec;
@@ -32,6 +32,9 @@ pub struct Run {
     /// The size of the rows in older runs that this run deletes.
     pub deleted_block_bytes: u64,
     pub deleted_external_bytes: u64,
+    /// Those of the partitions' last keys, so that a search follows few pointers.
+    #[serde(skip)]
+    key_prefixes: OnceLock<Vec<u128>>,
 }
 
 /// It never spans two tables, so a run that lacks a table costs a read of that table no I/O.
@@ -54,8 +57,28 @@ pub enum Value<'a> {
 impl Run {
     /// Returns the partitions that have a key at or after `key`.
     pub fn get_partitions_from(&self, key: &[u8]) -> &[Partition] {
-        &self.partitions[self.partitions.partition_point(|partition| *partition.last_key < *key)..]
+        let prefixes = self.key_prefixes.get_or_init(|| {
+            self.partitions
+                .iter()
+                .map(|partition| compute_key_prefix(&partition.last_key))
+                .collect()
+        });
+        let prefix = compute_key_prefix(key);
+        let start = prefixes.partition_point(|other| *other < prefix);
+        let tie_count = prefixes[start..].partition_point(|other| *other == prefix);
+        let partitions = &self.partitions[start..];
+        &partitions
+            [partitions[..tie_count].partition_point(|partition| *partition.last_key < *key)..]
     }
+}
+
+/// Returns the first 16 bytes, padded with zeros. A key with a lower prefix is the lower key.
+pub fn compute_key_prefix(key: &[u8]) -> u128 {
+    u128::from_be_bytes(
+        key.first_chunk()
+            .copied()
+            .unwrap_or_else(|| std::array::from_fn(|index| key.get(index).copied().unwrap_or(0))),
+    )
 }
 
 impl<'a> Value<'a> {
