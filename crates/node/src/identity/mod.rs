@@ -69,7 +69,7 @@ enum Timer {
 
 impl Identity {
     pub fn find_agent(&self, name: &str) -> Option<AgentId> {
-        self.keys.ids_by_name().get(name).copied()
+        self.keys.find_id(name)
     }
 
     /// As [`Self::find_agent`], for a name in an API request.

@@ -111,7 +111,10 @@ impl Transmitter {
         plaintext: Plaintext,
     ) {
         let Transmission { link, lane, key, receipt, .. } = transmission;
-        if receipt.is_none_or(|receipt| !receipt.is_resealed) {
+        // The request for a confirmation has advanced it already.
+        if transmission.awaited_version.is_none()
+            && receipt.is_none_or(|receipt| !receipt.is_resealed)
+        {
             services.identity.advance_version(services.context, key.sender);
         }
         let in_flight = receipt
