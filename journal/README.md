@@ -25,7 +25,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [backup-and-restore](backup-and-restore.md) | Copying a running store, and surviving storage faults |
 | [monitoring](monitoring.md) | Metrics and alerts that do not slow the message path |
 | [health](health.md) | Health as whether rounds complete |
-| [build-profiles](build-profiles.md) | A quick build for the first run |
+| [build-profiles](build-profiles.md) | A quick build for the first run, and one for timing work |
 
 ## Keys and restores
 
@@ -121,6 +121,8 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [simulator-bugs](simulator-bugs.md) | What the simulator found |
 | [simulator-invariants](simulator-invariants.md) | Invariants, resource properties, and tests that failed once |
 | [lab-and-audit-exemptions](lab-and-audit-exemptions.md) | What the lab and the audit excuse |
+| [concurrent-ci](concurrent-ci.md) | Running the test stages concurrently |
+| [store-fixtures](store-fixtures.md) | Fixtures that test an upgrade, and not a restore |
 | [two-checkers](two-checkers.md) | Why the simulator and the lab keep their own checkers |
 | [lab](lab.md) | Checking the promises on real processes |
 | [fleet-runs](fleet-runs.md) | What runs on separate machines found |

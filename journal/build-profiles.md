@@ -1,4 +1,4 @@
-# A quick profile for the first run
+# Build profiles
 
 ## Problem
 

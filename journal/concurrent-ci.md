@@ -1,0 +1,45 @@
+# Running the test stages concurrently
+
+## Problem
+
+`.ci/run` took 25 minutes on 32 cores. Its stages ran one after another, although most of them wait for timers. It also compiled the
+workspace with three sets of features: for `cargo build`, for the tests and examples, and for the lab's own `cargo build --bin zoweave`.
+The tests that upgrade running processes were skipped, because nobody supplied the old binaries.
+
+## Measurement
+
+One run from a fresh clone at a7014457. Eight other builds shared the 32 cores, the load average was 70 to 430, and the run got 7 cores on average.
+It took 824 s, and 5,874 s of CPU. The CPU times omit processes that no parent waited for.
+
+| Stage | Elapsed | CPU | Limited by |
+|---|---|---|---|
+| `build` | 481 s | 1,860 s | CPU |
+| `releases` | 665 s | 933 s | CPU; three builds in a row |
+| Set-up and linters | | about 960 s | CPU |
+| `clients` | 312 s | 483 s | CPU, and the build in its package test |
+| `rust-random` | 269 s | 572 s | CPU |
+| `audit`, `audit-extra` | 171 s, 152 s | 142 s, 71 s | Timers |
+| `regressions` | 158 s | 390 s | Its longest test takes 81 s. |
+| `rust-cli` | 121 s | 95 s | Timers |
+| The eight others | at most 69 s | 366 s | |
+
+The longest paths are `build` then `clients`, and `releases` then `regressions`.
+
+## Decision
+
+| Choice | Reason |
+|---|---|
+| One build of all targets, and `--workspace` in every command | Any other selection has other features. `scripts/lint` checks that the workspace still compiles without the tests' features. |
+| One stage per Rust test target, from `cargo metadata` | `cargo test` runs its targets in turn. A list by hand would miss a new one. |
+| Each stage reserves cores. | Two cores then run the timing-sensitive stages one at a time, as before. |
+| CPU-bound stages and the linters have the lowest priority. | No timeout or rate of a test changed. |
+| The linters have their own target directory. | Cargo locks the directory, so Clippy would delay the build or every test's start. |
+| Old releases are built without optimization, apart from their dependencies. | Their tests need no speed. |
+
+Ports needed one change. All harnesses let the kernel choose, but the store fixtures contain their ports, and two tests can both reserve a port
+on which nobody listens yet. Each copy now gets new ones.
+
+## Wrong guesses
+
+- I gave the linters the lowest priority, set-up included. They took the set-up's lock first, and the tests waited 286 s for a starved `pip`.
+- I expected the Python regressions to be the longest stage. With 32 workers they are shorter than the build.
