@@ -103,9 +103,9 @@ impl Machine for Hub {
 
 impl Components {
     fn start(context: &mut Context) -> Self {
+        context.start_warm_up();
         let witness = Witness::start(context);
         let broadcast = Broadcast::start(context);
-        context.start_warm_up();
         Self {
             witness,
             broadcast,

@@ -289,7 +289,7 @@ impl Context<'_> {
 
     /// Keeps a link to `hub` open from now on, and dials again whenever it closes.
     pub fn keep_hub_connected(&mut self, hub: HubId) {
-        if let Some(link) = self.connect_to_hub(hub) {
+        if let Some(link) = self.warm_up_link(hub) {
             self.io.set_liveness(link, Liveness::Active);
         }
         if let Some(peer) = self.links.peers.get_mut(&hub) {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::{HubId, Instant};
+use zoweave_runtime::LinkId;
 
 use super::{DialState, Links};
 use crate::{Context, Event};
@@ -16,7 +17,7 @@ pub(super) const WARM_REDIAL_DELAY: Duration = Duration::from_secs(30);
 /// A dial and the peer's dial in return take five round trips.
 const WARM_UP_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The first dials of a fully meshed process.
+/// The first dials of a process.
 #[derive(Default)]
 pub(super) struct WarmUp {
     /// The hubs that lack a link in either direction, unless a dial has failed, and whether each has dialed in.
@@ -33,18 +34,29 @@ impl Links {
 
 impl Context<'_> {
     pub(crate) fn start_warm_up(&mut self) {
-        let pending_hubs = self.open_warm_links().into_iter().map(|hub| (hub, false)).collect();
-        self.links.warm_up =
-            WarmUp { pending_hubs, deadline: self.io.now.monotonic + WARM_UP_TIMEOUT };
+        self.links.warm_up.deadline = self.io.now.monotonic + WARM_UP_TIMEOUT;
+        self.open_warm_links();
     }
 
-    /// Requests a link to each other hub if this one is fully meshed, and returns those hubs.
-    pub(crate) fn open_warm_links(&mut self) -> Vec<HubId> {
-        let hubs = self.federation.hubs().iter().map(|hub| hub.id);
-        let is_fully_meshed = self.is_fully_meshed();
-        let peers = Vec::from_iter(hubs.filter(|hub| is_fully_meshed && *hub != self.hub_id));
-        peers.iter().for_each(|&hub| _ = self.connect_to_hub(hub));
-        peers
+    /// Requests a link to each other hub if this one is fully meshed.
+    pub(crate) fn open_warm_links(&mut self) {
+        let (federation, is_fully_meshed) = (self.federation.clone(), self.is_fully_meshed());
+        for hub in federation.hubs().iter().filter(|_| is_fully_meshed) {
+            self.warm_up_link(hub.id);
+        }
+    }
+
+    /// As [`Self::connect_to_hub`]. Shortly after the start, a failback waits for that link.
+    pub(crate) fn warm_up_link(&mut self, hub: HubId) -> Option<LinkId> {
+        let link = self.connect_to_hub(hub);
+        if let Some(peer) = self.links.peers.get(&hub)
+            && peer.state == DialState::Dialing
+            && self.io.now.monotonic < self.links.warm_up.deadline
+        {
+            let has_dialed_in = peer.clock_offset_ms.is_some();
+            self.links.warm_up.pending_hubs.entry(hub).or_insert(has_dialed_in);
+        }
+        link
     }
 
     pub(super) fn is_fully_meshed(&self) -> bool {

@@ -158,7 +158,7 @@ pub(super) fn dial_watchers(context: &mut Context, cosigner: HubId, watchers: &[
     let group = context.federation.get_group(context.hub_id);
     if group.is_some_and(|group| group.cosigners.contains(&cosigner)) {
         for &watcher in watchers.iter().take(context.federation.hubs().len()) {
-            context.connect_to_hub(watcher);
+            context.warm_up_link(watcher);
         }
     }
 }

@@ -62,6 +62,10 @@ impl Relay {
         // An acting primary's own nodes must resend after the failback too.
         if role == LinkRole::Node && header.recipient_hub != context.hub_id {
             self.restarts.record_sender(header.recipient_hub, link, now, MIN_PROBE_TIMEOUT);
+            // The home hub then opens the links to this one before its failback.
+            if context.get_primary(header.recipient_hub) != header.recipient_hub {
+                self.restarts.watch_hub(context, header.recipient_hub);
+            }
         }
         let arrival =
             Arrival { link, role, transfer, position: self.next_position, received_at: now };

@@ -29,6 +29,14 @@ fn start_areas() -> Areas {
     start_areas_with(|_| {})
 }
 
+fn start_areas_without_warm_links() -> Areas {
+    start_areas_with(|simulation| {
+        for hub in 0..simulation.hub_count() {
+            simulation.hub_config_mut(hub).warm_link_count = 0;
+        }
+    })
+}
+
 fn start_areas_with(configure: impl FnOnce(&mut Simulation)) -> Areas {
     let node_hubs = NODE_HUBS.to_vec();
     let mut simulation =
@@ -126,10 +134,7 @@ fn sender_with_up_to_16_events_is_checked_without_a_lookup() {
 
 #[test]
 fn hub_without_warm_links_dials_once_for_a_conversation() {
-    let Areas { mut simulation, alice, bob, dave, .. } = start_areas_with(|simulation| {
-        (0..simulation.hub_count())
-            .for_each(|hub| simulation.hub_config_mut(hub).warm_link_count = 0)
-    });
+    let Areas { mut simulation, alice, bob, dave, .. } = start_areas_without_warm_links();
     assert_eq!(count_crossings(&mut simulation, &alice, &bob)[0], 7, "first contact");
     simulation.run_for(SECOND);
     assert_eq!(count_crossings(&mut simulation, &bob, &alice), [1, 2], "first reply");
@@ -201,6 +206,25 @@ fn failover_and_failback_add_one_round_trip() {
         simulation.run_for(20 * SECOND);
     }
     assert!(waits.iter().all(|wait| *wait < 2 * ROUND_TRIP), "{waits:?}");
+}
+
+#[test]
+fn failback_of_a_restored_hub_adds_one_round_trip_without_warm_links() {
+    for is_mail_inbound in [true, false] {
+        let Areas { mut simulation, alice, bob, carol, .. } = start_areas_without_warm_links();
+        let hub = Host::Hub(NODE_HUBS[bob.node]);
+        let backup = simulation.take_backup(hub);
+        simulation.rotate_agent(&carol, RotateRequest::emergency(false));
+        simulation.stop_host(hub, StopKind::Kill);
+        simulation.restore_disk(hub, &backup);
+        let (sender, recipient) = if is_mail_inbound { (&alice, &bob) } else { (&bob, &alice) };
+        simulation.run_for(20 * SECOND);
+        count_crossings(&mut simulation, sender, recipient);
+        simulation.run_for(20 * SECOND);
+        let start_hub = |simulation: &mut Simulation| simulation.start_host(hub);
+        let wait = measure_longest_wait(&mut simulation, (sender, recipient), start_hub);
+        assert!(wait < 2 * ROUND_TRIP, "is_mail_inbound={is_mail_inbound}: {wait:?}");
+    }
 }
 
 #[test]
