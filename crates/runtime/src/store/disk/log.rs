@@ -35,6 +35,8 @@ const FILE_HEADER_BYTES: usize = 36;
 const RECORD_HEADER_BYTES: usize = 24;
 /// The size of an idle log file.
 const MIN_FILE_BYTES: u64 = 64 << 10;
+/// What the two files of an idle log can take, since only a larger one shrinks.
+pub const MAX_IDLE_LOG_BYTES: u64 = 2 * 4 * MIN_FILE_BYTES;
 /// A file doubles until it grows by this much at a time, which delays one commit by a few ms.
 const MAX_GROWTH_BYTES: u64 = 2 << 20;
 /// The header is updated after this many records, and at a graceful stop.

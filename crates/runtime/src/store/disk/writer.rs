@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 
 use super::directory::{DataDirectory, FORMAT_VERSION};
-use super::log::{Generation, LogFile};
+use super::log::{Generation, LogFile, MAX_IDLE_LOG_BYTES};
 use super::reader::{Reader, SharedLayers};
 use super::recovery::RecoveredLog;
 use super::selection::select_compaction;
@@ -52,7 +52,7 @@ pub struct Writer {
     checkpoint_generation: Generation,
     /// The `release_count` at the last selection of a compaction.
     handled_release_count: Option<u64>,
-    /// Whether the segments and their next merge took half of the space, at the last measurement.
+    /// Whether the files and their next merge took half of the space, at the last measurement.
     is_space_scarce: bool,
     reserve: Reserve,
     executor: Box<dyn Executor>,
@@ -179,7 +179,8 @@ impl Writer {
         self.reserve = pending_writes.compute_reserve(directory.measure_space());
         let available_bytes = self.reserve.free_bytes.saturating_sub(self.reserve.size_bytes);
         let segment_bytes: u64 = layers.runs.tree.segments.values().map(|file| file.length).sum();
-        let is_scarce = available_bytes <= segment_bytes + pending_writes.compute_segment_bytes();
+        let is_scarce = available_bytes
+            <= segment_bytes + MAX_IDLE_LOG_BYTES + pending_writes.compute_segment_bytes();
         if !std::mem::replace(&mut self.is_space_scarce, is_scarce) && is_scarce {
             self.handled_release_count = None;
         }

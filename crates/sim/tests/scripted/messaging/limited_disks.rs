@@ -11,7 +11,7 @@ const CAPACITY_BYTES: u64 = 2 << 20;
 /// Sends bursts to three of bob's neighbors until `host` stores no more, while `stall` keeps the
 /// messages there. After `resume` all of them must arrive, and the space must come back.
 fn fill_and_drain(host: Host, stall: fn(&mut Simulation), resume: fn(&mut Simulation)) {
-    for (seed, payload_bytes) in [(0, 4_000), (1, 60_000)] {
+    for (seed, payload_bytes) in (0..24).zip([4_000, 60_000].into_iter().cycle()) {
         let options = Options { seed, hub_count: 2, node_hubs: vec![0, 1], ..Options::default() };
         let mut simulation = Simulation::new(options);
         simulation.disk_mut(host).use_real_store(seed, CAPACITY_BYTES);
