@@ -38,15 +38,17 @@ impl Driver {
             self.tasks.retain(|(_, [requester, _])| requester.node != clone);
         }
         self.complete_federation_changes();
-        // A restore can bring a removed rule back.
-        for (node, rule) in std::mem::take(&mut self.rule_removals) {
-            self.simulation.submit_command(node, ContactsCommand::SetAccessRule(rule));
-        }
         // Backoff intervals grow with the length of an outage.
         let timeout = PROGRESS_TIMEOUT + self.simulation.now().duration_since(Default::default());
 
         self.require_within(timeout, Property::P5, Self::check_evidence)?;
         self.require_within(timeout, Property::Progress, Self::check_agents)?;
+        // A restore can bring a removed rule back. An emptied node refuses this until it has its agents.
+        for (node, rule) in std::mem::take(&mut self.rule_removals) {
+            let request =
+                self.simulation.submit_command(node, ContactsCommand::SetAccessRule(rule));
+            self.simulation.wait_for_reply(request);
+        }
         self.require_within(timeout, Property::Progress, Self::check_outcomes)?;
         self.exchange_new_messages(timeout, MAX_EXCHANGE_COUNT)?;
         self.require_within(timeout, Property::P3, Self::check_tasks)?;
