@@ -341,6 +341,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [49.1](49.1-large-federation-file.md) A large federation file cannot be published
 - [50.1](50.1-restore-discards-held-mail.md) A sender's restore silently discards the mail that a hub or an inbox holds
 - [50.2](50.2-claimed-message-shown-as-queued.md) `message list` shows a claimed message as waiting for a consumer
+- [53.1](53.1-idle-log-hides-scarce-space.md) Garbage keeps a small disk more than half full
 - [54.1](54.1-backup-to-url-stays-local.md) A backup to a URL stays on the machine
 - [54.2](54.2-unserved-node-delays-expiry.md) A restored node that no hub serves reports an expiry late
 - [54.3](54.3-readiness-ignores-mail.md) A node's readiness does not say whether it serves mail
