@@ -5,7 +5,6 @@ use zoweave_protocol::key_log::{Evidence, KeyEvent};
 use zoweave_protocol::wire::group::GroupView;
 use zoweave_protocol::{AgentId, Attachment, HubId, InvitationId, Notice, ProcessId, Tip};
 use zoweave_runtime::machine::LinkId;
-use zoweave_runtime::store::CommitNumber;
 
 use crate::views::BatchIndex;
 use crate::witness::LogSource;
@@ -93,8 +92,8 @@ pub enum Event {
     ViewChanged { home: HubId },
     /// Another member has, or may have, served the group of `home` since this process did.
     PrimaryEnded { home: HubId },
-    /// The backup stores `batch`, and this hub does once `commit` is durable.
-    ReportsStored { home: HubId, batch: BatchIndex, commit: CommitNumber },
+    /// A majority stores `batch` and all earlier ones durably.
+    BatchConfirmed { home: HubId, batch: BatchIndex },
 
     // From sessions.
     /// The attach reply for `agent` has been sent on `link`.

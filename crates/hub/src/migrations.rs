@@ -18,4 +18,8 @@ pub const MIGRATIONS: &[Migration] = &[
     crate::directory::CARD_WORD_MIGRATION,
     crate::witness::REGISTRATION_MIGRATION,
     crate::relay::migrations::ADD_COPY_TIMESTAMPS,
+    crate::views::migrations::ASSIGN_LOG_POSITIONS,
+    crate::views::migrations::DELETE_PARTIAL_ENTRIES,
+    crate::views::migrations::DELETE_INSTALLED_LOGS,
+    crate::views::migrations::DELETE_REMOVED_ENTRIES,
 ];

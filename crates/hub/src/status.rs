@@ -206,7 +206,10 @@ impl HubStatus {
 
     fn has_settled_views(&self) -> bool {
         (self.views.iter()).all(|view| {
-            view.is_voting && !view.is_copying && (view.is_serving || view.home != self.id)
+            view.is_voting
+                && view.is_trusted
+                && !view.is_copying
+                && (view.is_serving || view.home != self.id)
         })
     }
 }

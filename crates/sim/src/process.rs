@@ -349,6 +349,9 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Control for Process<M> {
             if let Some(commit) = self.hardware.disk.finish_sync(batch_count) {
                 self.hardware.record_disk_state(world);
                 let outputs = run.runner.mark_durable(commit);
+                if run.runner.get_immediate_step_time().is_some() {
+                    run.request_step(world);
+                }
                 self.perform_outputs(world, outputs);
             } else {
                 run.sync = Some((world.now + DISK_FULL_RETRY_INTERVAL, batch_count));

@@ -9,10 +9,6 @@ const NO_PRIMARY: Condition = Condition::error(
     "No primary",
     "get a majority of the group running on the current release, with the hubs that are awaited",
 );
-const MISSING_LOG: Condition = Condition::warning(
-    "Missing session log",
-    "start the named hubs, after `hub restore --empty` if their data is lost, or remove them",
-);
 const FAILED_OVER: Condition =
     Condition::warning("Failed over", "none: this hub takes its agents back once it has caught up");
 const ACTING_PRIMARY: Condition =
@@ -32,37 +28,19 @@ pub(super) fn check_own_view(own: Option<&ViewStatus>, federation: &Federation) 
         }
         return (Some(NO_PRIMARY), message);
     };
-    if let Some(result) = check_missing_log(own, federation) {
-        return result;
-    }
     let [primary, backup] = [view.primary, view.backup].map(|hub| federation.format_hub_name(hub));
     ((!own.is_serving).then_some(FAILED_OVER), format!("primary {primary}, backup {backup}"))
-}
-
-fn check_missing_log(status: &ViewStatus, federation: &Federation) -> Option<CheckResult> {
-    (status.is_serving && !status.awaited_members.is_empty()).then(|| {
-        let message = format!(
-            "this hub serves the agents of {}, but those whose node has restarted wait for the session log of {}",
-            federation.format_hub_name(status.home),
-            format_hub_names(federation, &status.awaited_members)
-        );
-        (Some(MISSING_LOG), message)
-    })
 }
 
 pub(super) fn check_guest_groups(others: &[ViewStatus], federation: &Federation) -> Finding {
     let hubs =
         Vec::from_iter(others.iter().filter(|status| status.is_serving).map(|status| status.home));
-    let mut messages = Vec::from_iter(
-        others.iter().filter_map(|status| Some(check_missing_log(status, federation)?.1)),
-    );
-    let complete_groups =
-        others.iter().filter(|status| status.is_serving && status.awaited_members.is_empty());
-    let names = format_hub_names(federation, complete_groups.map(|status| &status.home));
-    messages.extend((!names.is_empty()).then(|| format!("this hub serves the agents of {names}")));
     let result = match hubs.is_empty() {
         true => (None, "this hub serves no other hub's agents".to_owned()),
-        false => (Some(ACTING_PRIMARY), messages.join("; ")),
+        false => (
+            Some(ACTING_PRIMARY),
+            format!("this hub serves the agents of {}", format_hub_names(federation, &hubs)),
+        ),
     };
     Finding { hubs, ..Finding::new("failover", result) }
 }

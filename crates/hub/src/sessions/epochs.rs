@@ -220,6 +220,11 @@ impl Sessions {
                 && session.state == SessionState::Attaching
                 && session.attachment.epoch == epoch
             {
+                let attaches = &mut self.groups[&session.home].unconfirmed_attaches;
+                if let Some((_, held)) = attaches.get_mut(&agent) {
+                    *held = Some((epoch, notice));
+                    continue;
+                }
                 session.state = SessionState::Attached;
                 let Session { home, login_number: number, predecessor, .. } = *session;
                 let logged_version =

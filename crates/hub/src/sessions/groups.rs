@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use zoweave_protocol::collections::HashSet;
+use zoweave_protocol::wire::session::{LoginReply, Verdict};
 use zoweave_protocol::wire::{EarlyFrame, SessionFrame};
-use zoweave_protocol::{AgentId, HubId, Instant};
+use zoweave_protocol::{AgentId, Epoch, HubId, Instant, Notice};
 use zoweave_runtime::LinkId;
 
 use super::grant_requests::GrantRequests;
@@ -23,8 +24,10 @@ pub(super) struct GroupSessions {
     pub links: HashSet<LinkId>,
     /// In the order of their batches.
     pub batch_waiters: VecDeque<(BatchIndex, BatchWaiter)>,
-    /// The batch of each complete entry that the backup may still lack.
+    /// The batch of each complete entry that is not confirmed yet.
     pub unconfirmed_entries: BTreeMap<AgentId, BatchIndex>,
+    /// The batch that each attach awaits, and the result of its round if that came first.
+    pub unconfirmed_attaches: BTreeMap<AgentId, (BatchIndex, Option<(Epoch, Notice)>)>,
     pub rotation_requests: GrantRequests,
     pub idle_requests: GrantRequests,
     pub next_idle_grant_at: Instant,
@@ -48,7 +51,12 @@ impl Sessions {
     /// The next primary has the agents' versions in its log, so no detach round is needed.
     pub(super) fn drop_group_sessions(&mut self, home: HubId) {
         let group = self.groups.entry(home).or_default();
-        (group.batch_waiters, group.unconfirmed_entries) = Default::default();
+        (group.unconfirmed_entries, group.unconfirmed_attaches) = Default::default();
+        for (_, waiter) in std::mem::take(&mut group.batch_waiters) {
+            if let BatchWaiter::Verdict { link, reply } = waiter {
+                self.outgoing.replies.push(link, LoginReply { verdict: Verdict::Retry, ..*reply });
+            }
+        }
         for agent in self.list_group_agents(home) {
             self.notify_node(agent);
             self.remove_session(agent);
@@ -85,7 +93,7 @@ impl Sessions {
         }
     }
 
-    /// Stores every final version at once, so that the agents do not depend on the backup.
+    /// Stores every final version at once, so that the agents do not depend on the session log.
     fn stop_group(&mut self, context: &mut Context, witness: &mut Witness, home: HubId) {
         self.groups[&home].links.iter().for_each(|&link| context.close_link(link));
         for agent in self.list_group_agents(home) {

@@ -253,11 +253,6 @@ impl Sessions {
         let freshness = match check_freshness(presented, last, summary) {
             Freshness::Current if has_lost_attach && node.is_recovering => Freshness::NeedsImport,
             Freshness::Current if has_lost_attach => Freshness::Unconfirmed,
-            Freshness::Unconfirmed | Freshness::NeedsImport
-                if summary.is_none() && views.has_missing_log(home) =>
-            {
-                return None;
-            }
             freshness => freshness,
         };
         let verdict = match (freshness, node_entry) {
@@ -287,17 +282,24 @@ impl Sessions {
                 let new_entry = (node_entry.filter(|_| needs_entry))
                     .map(|entry| SessionEntry { version: node.version, ..*entry });
                 self.require_confirmed_entry(context, views, pending, new_entry)?;
-                if !self.try_resume_session(context, witness, pending, presented) {
+                let has_round = !self.try_resume_session(context, witness, pending, presented);
+                if has_round {
                     let (number, login) =
                         (views.get_serving_view(home)?.number, (&*pending, entry));
                     self.start_session(context, witness, number, login, presented, &registration);
                 }
+                self.hold_attach(context, views, (home, agent), has_round);
                 self.end_reservation(agent);
                 self.complete_attaches(context, views);
                 return Some(());
             }
         };
-        self.send_verdict(pending, verdict);
+        match verdict {
+            Verdict::Unconfirmed | Verdict::ImportEntry(_) => {
+                self.send_confirmed_verdict(context, views, pending, verdict)
+            }
+            _ => self.send_verdict(pending, verdict),
+        }
         Some(())
     }
 

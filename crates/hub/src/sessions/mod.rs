@@ -217,8 +217,8 @@ impl Sessions {
             Event::LinkClosed { link } => self.handle_link_closed(context, *link),
             Event::ViewChanged { home } => self.handle_view_change(context, views, *home),
             Event::PrimaryEnded { home } => self.drop_group_sessions(*home),
-            &Event::ReportsStored { home, batch, commit } => {
-                self.handle_stored_batch(context, home, batch, commit)
+            &Event::BatchConfirmed { home, batch } => {
+                self.handle_confirmed_batch(context, home, batch)
             }
             Event::AgentCurrent { home, agent } => {
                 self.wake_logins(*agent);

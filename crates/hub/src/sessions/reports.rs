@@ -1,11 +1,10 @@
-//! Passes the nodes' reports to the session log, and confirms them once both of its hubs store them.
+//! Passes the nodes' reports to the session log, and holds what waits for their confirmation.
 
 use zoweave_protocol::session_log::{SessionEntry, SessionReport};
-use zoweave_protocol::wire::SessionFrame;
-use zoweave_protocol::wire::session::Confirmation;
+use zoweave_protocol::wire::session::{Confirmation, Login, LoginReply, Verdict};
+use zoweave_protocol::wire::{EarlyFrame, SessionFrame};
 use zoweave_protocol::{AgentId, HubId, StateVersion};
 use zoweave_runtime::LinkId;
-use zoweave_runtime::store::CommitNumber;
 
 use super::Sessions;
 use super::intake::PendingLogin;
@@ -16,6 +15,8 @@ use crate::views::{BatchIndex, Views};
 pub(super) enum BatchWaiter {
     Confirmation { link: LinkId, versions: Vec<(AgentId, StateVersion)> },
     Entry(AgentId),
+    Attach(AgentId),
+    Verdict { link: LinkId, reply: Box<LoginReply> },
 }
 
 impl Sessions {
@@ -45,7 +46,7 @@ impl Sessions {
         }
     }
 
-    /// Appends the login's `new_entry`, if any. Returns `None` until both hubs store the agent's
+    /// Appends the login's `new_entry`, if any. Returns `None` until a majority stores the agent's
     /// latest complete entry, whichever login or report has supplied it.
     pub(super) fn require_confirmed_entry(
         &mut self,
@@ -82,12 +83,48 @@ impl Sessions {
         Some(batch)
     }
 
-    pub(super) fn handle_stored_batch(
+    /// Sends a verdict that a deposed primary's log, or an unconfirmed report, could make wrong.
+    pub(super) fn send_confirmed_verdict(
+        &mut self,
+        context: &Context,
+        views: &mut Views,
+        pending: &PendingLogin,
+        verdict: Verdict,
+    ) {
+        let (home, Login { number, agent, .. }) = (pending.home, &pending.login);
+        let Some(batch) =
+            views.require_confirmed_read(context.io.now.monotonic, (home, *agent), false)
+        else {
+            return self.send_verdict(pending, verdict);
+        };
+        let reply = Box::new(LoginReply { number: *number, agent: *agent, verdict });
+        self.groups[&home]
+            .batch_waiters
+            .push_back((batch, BatchWaiter::Verdict { link: pending.link, reply }));
+    }
+
+    /// Holds the reply to an attach until the log that it was decided on is confirmed.
+    pub(super) fn hold_attach(
+        &mut self,
+        context: &Context,
+        views: &mut Views,
+        key @ (home, agent): (HubId, AgentId),
+        has_round: bool,
+    ) {
+        if let Some(batch) = views.require_confirmed_read(context.io.now.monotonic, key, has_round)
+        {
+            let group = &mut self.groups[&home];
+            group.unconfirmed_attaches.insert(agent, (batch, None));
+            let index = group.batch_waiters.partition_point(|(awaited, _)| *awaited <= batch);
+            group.batch_waiters.insert(index, (batch, BatchWaiter::Attach(agent)));
+        }
+    }
+
+    pub(super) fn handle_confirmed_batch(
         &mut self,
         context: &mut Context,
         home: HubId,
         batch: BatchIndex,
-        commit: CommitNumber,
     ) {
         while let Some((_, waiter)) = self
             .groups
@@ -97,9 +134,17 @@ impl Sessions {
             .pop_front_if(|(awaited, _)| *awaited <= batch)
         {
             match waiter {
-                BatchWaiter::Confirmation { link, versions } => {
-                    context.io.send_after(commit, link, SessionFrame::ConfirmVersions(versions))
+                BatchWaiter::Confirmation { link, versions } => context
+                    .io
+                    .send_early(link, EarlyFrame::new(SessionFrame::ConfirmVersions(versions))),
+                BatchWaiter::Attach(agent) => {
+                    let attaches = &mut self.groups[&home].unconfirmed_attaches;
+                    if attaches.get(&agent).is_some_and(|(awaited, _)| *awaited <= batch) {
+                        let held = attaches.remove(&agent).and_then(|(_, held)| held);
+                        self.witnessed_attaches.extend(held);
+                    }
                 }
+                BatchWaiter::Verdict { link, reply } => self.outgoing.replies.push(link, *reply),
                 BatchWaiter::Entry(agent) => {
                     let entries = &mut self.groups[&home].unconfirmed_entries;
                     if entries.get(&agent) <= Some(&batch) {

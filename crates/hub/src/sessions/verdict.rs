@@ -1,8 +1,8 @@
 //! Compares the state that a node presents with the agent's last epoch and its session log entry.
 
 use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::wire::feed::SessionSummary;
 use zoweave_protocol::wire::session::NodeState;
-use zoweave_protocol::wire::view::SessionSummary;
 use zoweave_protocol::{Attachment, ProcessId, StateVersion};
 
 /// What a node presents in a login whose tip is the hub's.

@@ -31,8 +31,6 @@ pub(super) struct FailureDetector {
     /// The time of the leader's last heartbeat, report or promise.
     leader_heard_at: Instant,
     has_leader_resigned: bool,
-    /// At a primary with nodes, the time of the backup's last frame.
-    backup_heard_at: Option<Instant>,
     peers: HashMap<HubId, PeerDelays>,
 }
 
@@ -124,29 +122,6 @@ impl Member {
         }
     }
 
-    pub fn record_frame_arrival(&mut self, context: &Context, peer: HubId) {
-        if self.voter.votes.accepted.is_some_and(|view| view.backup == peer) {
-            self.detector.backup_heard_at =
-                self.roles.has_nodes.then_some(context.io.now.monotonic);
-        }
-    }
-
-    /// Returns whether `backup` has failed. It gets an empty batch when its heartbeats stop, so that the
-    /// timeout does not start only with the next claim.
-    pub fn poll_backup_failure(&mut self, context: &Context, backup: HubId) -> Option<Cause> {
-        let (sent_at, heard_at) =
-            (self.requests.get_oldest_time(Purpose::Reports), self.detector.backup_heard_at);
-        let silence = 2 * HEARTBEAT_INTERVAL + get_round_trip(context, backup);
-        if sent_at.is_none()
-            && heard_at.is_some_and(|time| self.wakeup.poll_deadline(context, time + silence))
-        {
-            self.verify_backup(context.io.now.monotonic, backup);
-        }
-        // Any longer silence before the request was a pause of this process.
-        let silent_since = sent_at.map(|time| heard_at.unwrap_or(time).clamp(time - silence, time));
-        self.poll_peer(context, backup, silent_since)
-    }
-
     pub fn reset_heartbeats(&mut self, context: &Context) {
         for heartbeat in self.requests.list_requests(Purpose::Heartbeat) {
             self.detector.record_heartbeat_delay(context, heartbeat.peer, heartbeat.sent_at);
@@ -205,9 +180,10 @@ impl Member {
     }
 
     /// As [`Self::poll_peer`], but the silence that caused the view change does not prolong the wait.
-    pub fn poll_source(&mut self, context: &Context, source: HubId, sent_at: Instant) -> bool {
-        self.poll_peer(context, source, Some(sent_at)).is_some()
-            || (!context.links.is_responsive(source)
+    pub fn poll_absence(&mut self, context: &Context, member: HubId, sent_at: Instant) -> bool {
+        context.federation.get_hub(member).is_none()
+            || self.poll_peer(context, member, Some(sent_at)).is_some()
+            || (!context.links.is_responsive(member)
                 && self.wakeup.poll_deadline(context, sent_at + *SUSPICION_TIMEOUTS.start()))
     }
 

@@ -1,49 +1,40 @@
-//! Copies the entries in which another member's log differs from this one's.
+//! Copies the entries in which a feed's source differs from this log.
 //!
 //! The copy changes the log in place, one whole entry at a time. If it is interrupted, each entry
-//! is the old one or the source's, and both have all that was confirmed under the log's tag.
+//! is the old one or the source's, and both have all that was confirmed up to the log's position.
 //!
-//! A view change waits for the copy, and 100,000 agents fill 25 pages, so requests are pipelined.
+//! 100,000 agents fill 50 pages, so requests are pipelined.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use zoweave_protocol::collections::{HashMap, HashSet};
-use zoweave_protocol::session_log::SessionEntry;
-use zoweave_protocol::wire::view::{BucketFingerprints, SessionSummary, ViewReply, ViewRequest};
-use zoweave_protocol::{AgentId, HubId};
+use zoweave_protocol::wire::feed::{FeedReply, FeedRequest, SessionSummary};
+use zoweave_protocol::{AgentId, Instant};
 use zoweave_runtime::Io;
 use zoweave_runtime::scheduling::Cost;
 
 use super::log::{LOG_JOB, MAX_PAGE_LENGTH, SessionLog};
-use super::member::{Decision, Member};
-use super::requests::{OpenRequest, Purpose};
-use crate::{Context, Reply};
+use crate::Reply;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum CopyMode {
-    Replace,
-    /// An agent gets the merge of both entries, and none if a complete log lacks one.
-    Merge {
-        is_source_copying: bool,
-    },
-}
+/// Bounds the pages that one step may have to write.
+const MAX_WINDOW: usize = 16;
+/// Pages share the path with mail and heartbeats. A reply is late if it took this much more than a round trip.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) struct LogCopy {
-    source: HubId,
-    mode: CopyMode,
+    /// Whether the log keeps what the source lacks.
+    pub is_merged: bool,
     /// The differing buckets that the source has yet to list.
     unlisted_buckets: BTreeSet<u8>,
     unrequested_buckets: PageQueue<u8>,
-    /// The agents of listed buckets whose entries have yet to be read or written.
+    /// The agents of listed buckets whose entries have yet to be read.
     differing_agents: HashSet<AgentId>,
     unrequested_agents: PageQueue<AgentId>,
+    /// The source answers in this order.
+    unanswered_requests: VecDeque<(FeedRequest, Instant)>,
     /// How many requests may be unanswered.
     window: usize,
-    read_entries: VecDeque<(AgentId, Option<SessionEntry>)>,
-    /// The agents that had a report during the copy, which a read entry may predate.
-    reported_agents: HashSet<AgentId>,
-    /// The source refused a request, because it has restarted or promised a higher number.
-    pub has_failed: bool,
 }
 
 /// Keys that await a request. The source answers only as many as fit into a page.
@@ -77,216 +68,124 @@ impl<T> PageQueue<T> {
 }
 
 impl LogCopy {
-    fn new(
-        log: &SessionLog,
-        source: HubId,
-        fingerprints: &BucketFingerprints,
-        mode: CopyMode,
-    ) -> Self {
-        let (unlisted_buckets, empty_buckets) = log.compare_fingerprints(fingerprints);
-        let (differing_agents, read_entries, reported_agents) = Default::default();
-        let mut copy = Self {
-            source,
-            mode,
-            unlisted_buckets: unlisted_buckets.iter().copied().collect(),
-            unrequested_buckets: PageQueue::new(unlisted_buckets),
-            differing_agents,
+    pub fn new(differing_buckets: Vec<u8>, is_merged: bool) -> Self {
+        Self {
+            is_merged,
+            unlisted_buckets: differing_buckets.iter().copied().collect(),
+            unrequested_buckets: PageQueue::new(differing_buckets),
+            differing_agents: HashSet::default(),
             unrequested_agents: PageQueue::new(Vec::new()),
+            unanswered_requests: VecDeque::new(),
             window: 1,
-            read_entries,
-            reported_agents,
-            has_failed: false,
-        };
-        copy.compare_entries(log, &empty_buckets, HashMap::default());
-        copy
+        }
     }
 
     pub fn is_complete(&self) -> bool {
         self.unlisted_buckets.is_empty() && self.differing_agents.is_empty()
     }
 
-    /// Returns whether the agent's entry has yet to be copied.
-    pub fn record_report(&mut self, agent: AgentId) -> bool {
-        let is_uncopied =
-            self.unlisted_buckets.contains(&agent.0[0]) || self.differing_agents.contains(&agent);
-        self.reported_agents.extend(is_uncopied.then_some(agent));
-        is_uncopied
+    /// Whether the agent's entry equals the source's. Otherwise a later page includes its reports.
+    pub fn has_copied(&self, agent: AgentId) -> bool {
+        !self.unlisted_buckets.contains(&agent.0[0]) && !self.differing_agents.contains(&agent)
     }
 
     /// Lists precede reads, so that few differences fit into one page.
-    fn pop_request(&mut self, number: u64, open_count: usize) -> Option<ViewRequest> {
-        if open_count >= self.window {
+    pub fn pop_request(&mut self, io: &mut Io<Reply>) -> Option<FeedRequest> {
+        if self.unanswered_requests.len() >= self.window
+            || (self.unrequested_buckets.keys.is_empty() && self.unrequested_agents.keys.is_empty())
+            || !io.budget.try_charge(LOG_JOB, Cost::of_rows(1))
+        {
             return None;
         }
-        Some(match self.unrequested_buckets.pop_page() {
-            Some(buckets) => ViewRequest::ListEntries { number, buckets },
-            None => {
-                ViewRequest::ReadEntries { number, agents: self.unrequested_agents.pop_page()? }
-            }
-        })
+        let request = match self.unrequested_buckets.pop_page() {
+            Some(buckets) => FeedRequest::ListEntries { buckets },
+            None => FeedRequest::ReadEntries { agents: self.unrequested_agents.pop_page()? },
+        };
+        self.unanswered_requests.push_back((request.clone(), io.now.monotonic));
+        Some(request)
     }
 
-    /// The window doubles in each round trip, until a reply `is_late`.
-    fn record_reply(
+    /// Returns `None` if `reply` answers no request, or exceeds the quota. The window doubles in each
+    /// round trip, until a reply is late.
+    pub fn handle_page(
         &mut self,
-        log: &SessionLog,
-        request: ViewRequest,
-        reply: ViewReply,
-        is_late: bool,
-    ) {
-        self.window = if is_late { self.window.div_ceil(2) } else { self.window + 1 };
+        io: &mut Io<Reply>,
+        log: &mut SessionLog,
+        reply: FeedReply,
+        round_trip: Duration,
+    ) -> Option<()> {
+        let (request, sent_at) = self.unanswered_requests.pop_front()?;
+        self.window = match sent_at + round_trip + MAX_QUEUE_DELAY < io.now.monotonic {
+            true => self.window.div_ceil(2),
+            false => MAX_WINDOW.min(self.window + 1),
+        };
         match (request, reply) {
             (
-                ViewRequest::ListEntries { mut buckets, .. },
-                ViewReply::EntryList { bucket_count, entries },
+                FeedRequest::ListEntries { mut buckets },
+                FeedReply::EntryList { bucket_count, entries },
             ) if (1..=buckets.len()).contains(&bucket_count.into())
-                && log.admits_entry_count(self.unrequested_agents.keys.len()) =>
+                && log.admits_entry_count(self.differing_agents.len() / 2) =>
             {
+                io.budget.charge(LOG_JOB, Cost::of_rows(entries.len() / 4));
                 self.unrequested_buckets.requeue_unanswered(&mut buckets, bucket_count.into());
                 self.unlisted_buckets.retain(|bucket| !buckets.contains(bucket));
                 self.compare_entries(log, &buckets, entries.into_iter().collect());
             }
-            (ViewRequest::ReadEntries { mut agents, .. }, ViewReply::Entries(entries))
-                if (1..=agents.len()).contains(&entries.len()) && !log.is_over_quota() =>
+            (FeedRequest::ReadEntries { mut agents }, FeedReply::Entries(entries))
+                if (1..=agents.len()).contains(&entries.len()) =>
             {
                 self.unrequested_agents.requeue_unanswered(&mut agents, entries.len());
-                self.read_entries.extend(agents.into_iter().zip(entries));
+                for (agent, entry) in agents.into_iter().zip(entries) {
+                    match entry {
+                        None if self.is_merged => {}
+                        None => log.delete_entry(io, agent),
+                        Some(_) if !log.admits_agent(agent) => return None,
+                        Some(entry) => log.copy_entry(io, agent, entry, self.is_merged),
+                    }
+                    self.differing_agents.swap_remove(&agent);
+                }
             }
-            _ => self.has_failed = true,
+            _ => return None,
         }
+        Some(())
     }
 
-    /// `entries` are all that the source has in `buckets`.
+    /// `entries` are all that the source has in `buckets`. Deletions go first, since they free the quota.
     fn compare_entries(
         &mut self,
         log: &SessionLog,
         buckets: &[u8],
         entries: HashMap<AgentId, SessionSummary>,
     ) {
-        if self.mode != (CopyMode::Merge { is_source_copying: true }) {
-            let own_agents = buckets.iter().flat_map(|&bucket| log.list_agents(bucket));
-            for agent in own_agents.filter(|agent| !entries.contains_key(agent)) {
-                self.differing_agents.insert(agent);
-                self.read_entries.push_back((agent, None));
+        for (agent, _) in buckets.iter().flat_map(|&bucket| log.list_summaries(bucket)) {
+            if !self.is_merged
+                && !entries.contains_key(&agent)
+                && self.differing_agents.insert(agent)
+            {
+                self.unrequested_agents.keys.push_front(agent);
             }
         }
         for (agent, summary) in entries {
-            let is_needed = match (self.mode, log.get_summary(agent)) {
-                (CopyMode::Merge { .. }, None) => log.is_copying(),
-                (_, own) => own != Some(summary),
-            };
-            if is_needed && self.differing_agents.insert(agent) {
+            if log.get_summary(agent) != Some(summary) && self.differing_agents.insert(agent) {
                 self.unrequested_agents.keys.push_back(agent);
             }
-        }
-    }
-
-    /// Returns false if the step's budget ends first.
-    fn write_entries(&mut self, io: &mut Io<Reply>, log: &mut SessionLog) -> bool {
-        while let Some((agent, entry)) =
-            self.read_entries.pop_front_if(|_| io.budget.try_charge(LOG_JOB, Cost::of_rows(1)))
-        {
-            let was_reported = self.reported_agents.contains(&agent);
-            match entry {
-                // The report created the source's entry after the source had listed its bucket.
-                None if self.reported_agents.swap_remove(&agent) => log.clear_gap(io, agent),
-                None => log.remove_entry(io, agent),
-                Some(mut entry) => {
-                    if was_reported || self.mode != CopyMode::Replace {
-                        entry.merge(log.read_entry(io, agent).unwrap_or_default());
-                    }
-                    log.replace_entry(io, agent, entry);
-                }
-            }
-            self.differing_agents.swap_remove(&agent);
-        }
-        self.read_entries.is_empty()
-    }
-}
-
-impl Member {
-    /// Starts a copy under the promised number. A higher promise cancels it.
-    pub fn start_copy(
-        &mut self,
-        context: &mut Context,
-        source: HubId,
-        fingerprints: &BucketFingerprints,
-        mode: CopyMode,
-    ) {
-        self.cancel_copy();
-        self.copy = Some(LogCopy::new(&self.log, source, fingerprints, mode));
-        self.advance_copy(context);
-    }
-
-    pub fn cancel_copy(&mut self) {
-        self.copy = None;
-        self.requests.cancel_requests(Purpose::Copy);
-    }
-
-    pub fn advance_copy(&mut self, context: &mut Context) {
-        let number = self.promised_number();
-        let Some(copy) = self.copy.as_mut().filter(|copy| !copy.has_failed) else { return };
-        if !copy.write_entries(context.io, &mut self.log) {
-            self.record_copy_progress(context);
-            return self.wakeup.request_flush();
-        }
-        if copy.is_complete() {
-            return self.complete_background_copy(context);
-        }
-        let open_counts = self.requests.list_requests(Purpose::Copy).count()..;
-        let source = copy.source;
-        for request in open_counts.map_while(|open_count| copy.pop_request(number, open_count)) {
-            self.requests.send_request(context, &self.group, Purpose::Copy, [source], &request);
-        }
-    }
-
-    pub fn handle_copy_reply(
-        &mut self,
-        context: &mut Context,
-        request: OpenRequest,
-        reply: ViewReply,
-    ) {
-        self.record_copy_progress(context);
-        let Some(copy) = &mut self.copy else { return self.start_prefetch(context, reply) };
-        // Heartbeats share the link, so queued pages must not delay them until a suspicion.
-        let deadline =
-            request.sent_at + self.detector.get_suspicion_timeout(context, request.peer) / 2;
-        let is_late = deadline < context.io.now.monotonic;
-        copy.record_reply(&self.log, request.request, reply, is_late);
-    }
-
-    /// Answers another member's copy.
-    pub fn serve_log(
-        &mut self,
-        context: &mut Context,
-        number: u64,
-        read_page: impl FnOnce(&SessionLog, &mut Io<Reply>) -> ViewReply,
-    ) -> Decision {
-        if (self.readable_number, self.promised_number()) != (number, number) {
-            return Decision::Refuse;
-        }
-        self.record_copy_progress(context);
-        Decision::Reply(read_page(&self.log, context.io))
-    }
-
-    fn record_copy_progress(&mut self, context: &Context) {
-        if let Some(proposal) = &mut self.proposal {
-            proposal.progressed_at = context.io.now.monotonic;
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use zoweave_protocol::SigningKey;
+    use zoweave_protocol::session_log::SessionEntry;
+    use zoweave_protocol::{HubId, Now};
     use zoweave_runtime::Store;
+    use zoweave_runtime::random::Generator;
 
     use super::*;
 
     const AGENTS_PER_BUCKET: u16 = 400;
 
-    /// Plays a source whose pages hold 10 buckets or 3,000 entries.
-    fn answer_request(request: &ViewRequest) -> ViewReply {
+    /// Plays a source whose pages hold 5 buckets or 1,500 entries.
+    fn answer_request(request: &FeedRequest) -> FeedReply {
         let list_bucket = |&bucket: &u8| {
             (0..AGENTS_PER_BUCKET).map(move |index| {
                 let mut agent = AgentId::MIN;
@@ -296,63 +195,51 @@ mod tests {
             })
         };
         match request {
-            ViewRequest::ListEntries { buckets, .. } => ViewReply::EntryList {
-                bucket_count: buckets.len().min(10) as u16,
-                entries: buckets.iter().take(10).flat_map(list_bucket).collect(),
+            FeedRequest::ListEntries { buckets } => FeedReply::EntryList {
+                bucket_count: buckets.len().min(5) as u16,
+                entries: buckets.iter().take(5).flat_map(list_bucket).collect(),
             },
-            ViewRequest::ReadEntries { agents, .. } => {
-                ViewReply::Entries(vec![Some(SessionEntry::default()); agents.len().min(3000)])
+            FeedRequest::ReadEntries { agents } => {
+                FeedReply::Entries(vec![Some(SessionEntry::default()); agents.len().min(1500)])
             }
             _ => panic!("unexpected request {request:?}"),
         }
     }
 
-    /// Copies a whole log into an empty one, and returns the request count of each round trip.
-    fn copy_log(is_late: impl Fn(usize) -> bool) -> Vec<usize> {
-        let hub = SigningKey::from_seed([1; 32]).public_key().into();
-        let log = SessionLog::load(&Store::in_memory(), hub, u64::MAX);
-        let fingerprints = (0..=u8::MAX).map(|bucket| (bucket, [1; 16])).collect();
-        let mut copy = LogCopy::new(&log, hub, &fingerprints, CopyMode::Replace);
+    /// Copies a whole log into an empty one. Returns the request count of each round trip, unless it fails.
+    fn copy_log(quota_bytes: u64, page_time: Duration) -> Option<Vec<usize>> {
+        let io = &mut Io::new(Now::default(), Store::in_memory(), Generator::Kernel);
+        let mut log = SessionLog::load(&io.store, HubId::MIN, quota_bytes);
+        let mut copy = LogCopy::new((0..=u8::MAX).collect(), false);
         let mut request_counts = Vec::new();
-        loop {
-            let requests = Vec::from_iter((0..).map_while(|count| copy.pop_request(1, count)));
-            if requests.is_empty() {
-                break;
-            }
+        while !copy.is_complete() {
+            io.budget.begin_step();
+            let requests = Vec::from_iter(std::iter::from_fn(|| copy.pop_request(io)));
             request_counts.push(requests.len());
-            for (index, request) in requests.into_iter().enumerate() {
-                let reply = answer_request(&request);
-                copy.record_reply(&log, request, reply, is_late(index));
+            for request in requests {
+                io.now.monotonic = io.now.monotonic + page_time;
+                copy.handle_page(io, &mut log, answer_request(&request), Duration::ZERO)?;
             }
         }
-        let read_agents: HashSet<_> = copy.read_entries.iter().map(|(agent, _)| *agent).collect();
-        let expected_count = 256 * usize::from(AGENTS_PER_BUCKET);
-        assert_eq!([copy.read_entries.len(), read_agents.len()], [expected_count; 2]);
-        assert!(copy.unlisted_buckets.is_empty() && !copy.has_failed);
-        request_counts
+        let entry_count = (0..=u8::MAX).flat_map(|bucket| log.list_summaries(bucket)).count();
+        assert_eq!(entry_count, 256 * usize::from(AGENTS_PER_BUCKET));
+        Some(request_counts)
     }
 
     #[test]
-    fn copy_of_60_pages_takes_few_round_trips() {
-        let request_counts = copy_log(|_| false);
-        assert!(request_counts.len() <= 9, "{request_counts:?}");
+    fn copy_of_120_pages_takes_few_round_trips() {
+        let request_counts = copy_log(u64::MAX, Duration::ZERO).unwrap();
+        assert!(request_counts.len() <= 14, "{request_counts:?}");
     }
 
     #[test]
     fn copy_fails_if_the_source_lists_more_entries_than_the_quota_admits() {
-        let log = SessionLog::load(&Store::in_memory(), HubId::MIN, 1 << 20);
-        let fingerprints = (0..=u8::MAX).map(|bucket| (bucket, [1; 16])).collect();
-        let mut copy = LogCopy::new(&log, HubId::MIN, &fingerprints, CopyMode::Replace);
-        while let Some(request @ ViewRequest::ListEntries { .. }) = copy.pop_request(1, 0) {
-            let reply = answer_request(&request);
-            copy.record_reply(&log, request, reply, false);
-        }
-        assert_eq!((copy.has_failed, copy.differing_agents.len()), (true, 4000));
+        assert_eq!(copy_log(1 << 20, Duration::ZERO), None);
     }
 
     #[test]
     fn slow_link_keeps_the_window_small() {
-        let request_counts = copy_log(|queued_page_count| queued_page_count >= 2);
+        let request_counts = copy_log(u64::MAX, MAX_QUEUE_DELAY / 2).unwrap();
         assert!(request_counts.iter().all(|&count| count <= 4), "{request_counts:?}");
     }
 }

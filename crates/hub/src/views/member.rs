@@ -1,24 +1,32 @@
 //! This hub's state in one group, and the routing of the group's frames.
 
+use std::time::Duration;
+
 use zoweave_protocol::wire::group::GroupView;
-use zoweave_protocol::wire::view::{ViewBody, ViewReply, ViewRequest, VoterState, Votes};
+use zoweave_protocol::wire::view::{
+    ViewBody, ViewReply, ViewRequest, VoterState, VoterStatus, Votes,
+};
 use zoweave_protocol::wire::{EarlyFrame, Frame};
 use zoweave_protocol::{Group, HubId, Instant, View};
+use zoweave_runtime::store::CommitNumber;
 
 use super::ViewStatus;
 use super::failure_detector::FailureDetector;
+use super::feed::{Feed, FeedStatus};
 use super::group_losses::GroupLosses;
 use super::log::SessionLog;
-use super::log_copy::LogCopy;
-use super::missing_log::MissingLogRead;
 use super::proposal::Proposal;
-use super::replication::{Backup, Primary};
+use super::replication::{Leadership, Primary};
 use super::requests::{InboundRequest, Purpose, Requests, build_frame};
 use super::roles::Roles;
 use super::rollback_guard::RollbackGuard;
+use super::subscribers::Subscriber;
 use super::voter::Voter;
 use crate::witness::Witness;
 use crate::{Context, Event};
+
+/// How long a position waits for the check of this hub's disk, which needs the hub's own group.
+const DISK_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) struct Member {
     pub hub: HubId,
@@ -30,12 +38,9 @@ pub(super) struct Member {
     pub detector: FailureDetector,
     pub proposal: Option<Proposal>,
     pub primary: Option<Primary>,
-    pub backup: Option<Backup>,
-    pub copy: Option<LogCopy>,
-    pub missing_log_read: Option<MissingLogRead>,
-    /// The view number for which this process has described or installed the log. Only such a
-    /// reader is served, so no copy continues across a restore of its source.
-    pub readable_number: u64,
+    pub leadership: Option<Leadership>,
+    pub feed: Option<Feed>,
+    pub subscribers: Vec<Subscriber>,
     pub requests: Requests,
     pub wakeup: Wakeup,
     /// The requests that cannot be answered yet: at most one of each kind per peer.
@@ -48,24 +53,45 @@ pub(super) struct Member {
 }
 
 /// When the member's next flush is due. Each flush derives it anew from the deadlines that it tests.
-pub(super) struct Wakeup(Option<Instant>);
+pub(super) struct Wakeup {
+    deadline: Option<Instant>,
+    /// The flush is also due once this is durable.
+    commit: Option<CommitNumber>,
+}
 
 impl Wakeup {
     pub fn request_flush(&mut self) {
-        self.0 = Some(Instant(0));
+        self.deadline = Some(Instant(0));
+    }
+
+    pub fn request_flush_after(&mut self, context: &mut Context, commit: CommitNumber) {
+        self.commit = Some(commit);
+        context.io.request_step_after(commit);
     }
 
     /// Returns whether `deadline` has passed, and otherwise schedules a flush for it.
     pub fn poll_deadline(&mut self, context: &Context, deadline: Instant) -> bool {
         let has_passed = deadline <= context.io.now.monotonic;
         if !has_passed {
-            self.0 = Some(self.0.map_or(deadline, |earliest| earliest.min(deadline)));
+            self.deadline = Some(self.deadline.map_or(deadline, |earliest| earliest.min(deadline)));
         }
         has_passed
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.0
+        self.deadline
+    }
+
+    /// Returns whether a flush is due, and then forgets its causes.
+    fn take_due_flush(&mut self, context: &mut Context) -> bool {
+        let is_due = self.deadline.is_some_and(|deadline| deadline <= context.io.now.monotonic)
+            || self.commit.is_some_and(|commit| context.io.is_durable(commit));
+        if is_due {
+            (self.deadline, self.commit) = (None, None);
+        } else if let Some(commit) = self.commit {
+            context.io.request_step_after(commit);
+        }
+        is_due
     }
 }
 
@@ -85,12 +111,11 @@ impl Member {
             detector: FailureDetector::default(),
             proposal: None,
             primary: None,
-            backup: None,
-            copy: None,
-            missing_log_read: None,
-            readable_number: 0,
+            leadership: None,
+            feed: None,
+            subscribers: Vec::new(),
             requests: Requests::default(),
-            wakeup: Wakeup(Some(Instant(0))),
+            wakeup: Wakeup { deadline: Some(Instant(0)), commit: None },
             deferred_requests: Vec::new(),
             published_view: None,
             reported_view: None,
@@ -114,27 +139,36 @@ impl Member {
             view: self.voter.votes.installed,
             is_serving: self.get_serving_view().is_some(),
             is_voting: self.voter.is_current(),
-            is_copying: self.backup.is_some() && self.log.is_copying(),
-            awaited_members: match self.get_serving_view() {
-                Some(_) => self.requests.list_peers([Purpose::MissingLog]),
-                None => self.requests.list_peers([Purpose::CatchUp, Purpose::Proposal]),
+            is_trusted: self.log.is_trusted(),
+            is_copying: matches!(
+                self.feed.as_ref().map(Feed::get_status),
+                Some(FeedStatus::Installing)
+            ),
+            awaited_members: match (self.get_serving_view(), &self.leadership) {
+                (Some(_), _) => Vec::new(),
+                (None, Some(_)) => self.list_missing_followers(),
+                (None, None) => self.requests.list_peers([Purpose::CatchUp, Purpose::Proposal]),
             },
         }
     }
 
     pub fn change_group(&mut self, context: &mut Context, guard: &mut RollbackGuard, group: Group) {
         (self.group, self.reported_view) = (group, None);
-        self.abandon_proposal();
+        self.abandon_proposal(context);
         self.deferred_requests.clear();
+        if self.get_followed_view().is_none() || !self.is_in_group() {
+            self.close_feed(context);
+        }
         if !self.voter.is_current() || !self.is_in_group() {
             self.start_catch_up(context);
         }
         if !self.is_in_group() {
             self.end_primary(context);
+            self.end_leadership(context);
         }
         if self.group.home == self.hub {
             self.requests.cancel_requests(Purpose::Counter);
-            guard.abandon_replications();
+            guard.abandon_replication();
         }
         for peer in self.group.members() {
             self.requests.resend_requests(context, &self.group, peer);
@@ -165,7 +199,10 @@ impl Member {
 
     pub fn handle_connect(&mut self, context: &mut Context, peer: HubId) {
         self.requests.resend_requests(context, &self.group, peer);
-        self.verify_backup(context.io.now.monotonic, peer);
+        if self.group.contains(peer) || self.proposal.is_some() {
+            self.retry_feed(context, peer);
+            self.wakeup.request_flush();
+        }
     }
 
     pub fn handle_stall(&mut self, context: &Context, peer: HubId) {
@@ -178,8 +215,9 @@ impl Member {
     pub fn handle_disconnect(&mut self, context: &mut Context, peer: HubId) {
         // This requests the next dial.
         self.requests.resend_requests(context, &self.group, peer);
-        if self.group.contains(peer) {
-            self.withdraw_vote(peer);
+        if self.group.contains(peer) || self.group.previous_cosigners.contains(&peer) {
+            self.feed.take_if(|feed| feed.source == peer);
+            self.withdraw_vote(context, peer);
             self.wakeup.request_flush();
         }
     }
@@ -187,21 +225,18 @@ impl Member {
     pub fn handle_request(
         &mut self,
         context: &mut Context,
-        guard: &mut RollbackGuard,
-        mut inbound: InboundRequest,
+        guard: &RollbackGuard,
+        inbound: InboundRequest,
     ) {
-        self.record_frame_arrival(context, inbound.peer);
         // The sender repeats its request once both hubs have the same federation version.
-        let has_other_version = inbound.group_version != self.group.version
-            && !matches!(inbound.request, ViewRequest::StoreReports { .. });
-        if has_other_version || !self.group.contains(inbound.peer) {
+        if inbound.group_version != self.group.version || !self.group.contains(inbound.peer) {
             return;
         }
         if inbound.request == ViewRequest::CatchUp && !self.voter.is_current() {
             let reply = self.serve_catch_up();
             self.send_reply(context, &inbound, reply);
         }
-        if !self.try_answer_request(context, guard, &mut inbound) {
+        if !self.try_answer_request(context, guard, &inbound) {
             // A late request on a peer's former link must not replace its repetition on the new one.
             let kind = (inbound.link, std::mem::discriminant(&inbound.request));
             (self.deferred_requests)
@@ -218,12 +253,14 @@ impl Member {
         request_id: u64,
         reply: ViewReply,
     ) {
-        self.record_frame_arrival(context, peer);
         let Some(request) = self.requests.take_request(peer, request_id) else { return };
         if let ViewReply::State(state) = &reply {
             // A proposer's state overtakes its request, which a member with that promise would refuse.
             let is_promise_pending = state.is_leading
-                && matches!(request.purpose, Purpose::Heartbeat | Purpose::Proposal);
+                && matches!(
+                    request.purpose,
+                    Purpose::Announcement | Purpose::Heartbeat | Purpose::Proposal
+                );
             let promised_number = if is_promise_pending { 0 } else { state.votes.promised_number };
             self.merge_votes(context, Votes { promised_number, ..state.votes });
             self.raise_min_trusted_number(context, state.min_trusted_number);
@@ -232,9 +269,10 @@ impl Member {
             self.raise_min_trusted_number(context, status.min_trusted_number);
         }
         // The other requests can wait for more than the peer's processor and disk.
-        if matches!(request.purpose, Purpose::Reports | Purpose::Copy)
-            || matches!(reply, ViewReply::Voted { .. })
-        {
+        if matches!(
+            (&request.request, &reply),
+            (ViewRequest::Promise { .. }, ViewReply::Voted { .. })
+        ) {
             self.detector.record_delay(context, peer, request.sent_at);
         }
         match (request.purpose, reply) {
@@ -245,16 +283,11 @@ impl Member {
                 self.detector.record_heartbeat_delay(context, peer, request.sent_at);
                 self.record_heartbeat(context, peer, state.is_leading);
             }
-            (Purpose::Counter, ViewReply::Granted) => {
-                if let ViewRequest::StoreCounter(counter) = request.request {
-                    guard.record_replica(peer, counter.value);
-                }
+            (Purpose::Counter, ViewReply::Granted) => guard.record_replica(),
+            (Purpose::Proposal, reply) => self.handle_proposal_reply(context, peer, reply),
+            (Purpose::Resignation, reply) => {
+                self.record_resignation_reply(context, reply == ViewReply::Granted)
             }
-            (Purpose::MissingLog, reply) => self.handle_former_entries(context, peer, reply),
-            (Purpose::Proposal, reply) => self.handle_proposal_reply(peer, reply),
-            (Purpose::Copy, reply) => self.handle_copy_reply(context, request, reply),
-            (Purpose::Reports, reply) => self.handle_reports_reply(reply),
-            (Purpose::Resignation, ViewReply::State(_)) => self.end_handover(context),
             _ => {}
         }
     }
@@ -265,13 +298,12 @@ impl Member {
         witness: &mut Witness,
         guard: &mut RollbackGuard,
     ) {
-        if self.wakeup.0.take_if(|deadline| *deadline <= context.io.now.monotonic).is_none() {
+        if !self.wakeup.take_due_flush(context) {
             return;
         }
-        self.advance_copy(context);
-        for mut inbound in std::mem::take(&mut self.deferred_requests) {
+        for inbound in std::mem::take(&mut self.deferred_requests) {
             if context.links.get_role(inbound.link).is_some()
-                && !self.try_answer_request(context, guard, &mut inbound)
+                && !self.try_answer_request(context, guard, &inbound)
             {
                 self.deferred_requests.push(inbound);
             }
@@ -281,12 +313,10 @@ impl Member {
             self.update_roles(context, witness);
         }
         self.advance_proposal(context, guard);
-        self.advance_missing_log(context);
+        self.advance_feed(context);
+        self.advance_subscribers(context);
         self.replicate_reports(context, guard);
-        if !self.log.delete_former_logs(context.io, self.voter.votes.installed) {
-            self.wakeup.request_flush();
-        }
-        if self.voter.is_current() && guard.is_checked() {
+        if self.voter.is_current() && (guard.is_checked() || self.log.is_trusted()) {
             self.update_roles(context, witness);
         }
         let next_expiry_time = self.log.drop_expired_claims(context);
@@ -300,7 +330,7 @@ impl Member {
     fn publish_view(&mut self, context: &mut Context, witness: &mut Witness) {
         let home = self.group.home;
         witness.record_promise(context, home, self.promised_number(), self.get_leader());
-        // The witness's catch-up and certificate need only the promises, so they overlap steps 2 to 4.
+        // The witness's catch-up and certificate need only the promises, so they overlap the log's transfer.
         if self.has_promises() || self.get_serving_view().is_some() {
             let view = GroupView { number: self.promised_number(), primary: self.hub };
             let follows_other_primary = std::mem::take(&mut self.follows_other_primary);
@@ -334,8 +364,8 @@ impl Member {
     fn try_answer_request(
         &mut self,
         context: &mut Context,
-        guard: &mut RollbackGuard,
-        inbound: &mut InboundRequest,
+        guard: &RollbackGuard,
+        inbound: &InboundRequest,
     ) -> bool {
         let reply = match self.decide_request(context, guard, inbound) {
             Decision::Defer => return false,
@@ -349,17 +379,19 @@ impl Member {
     fn decide_request(
         &mut self,
         context: &mut Context,
-        guard: &mut RollbackGuard,
-        inbound: &mut InboundRequest,
+        guard: &RollbackGuard,
+        inbound: &InboundRequest,
     ) -> Decision {
-        let (peer, status) = (inbound.peer, self.describe_voter(context, guard));
+        let (peer, status) = (inbound.peer, self.describe_voter(context));
+        let is_position_known = guard.is_checked() || self.log.is_trusted();
         match inbound.request {
-            ViewRequest::CatchUp
-            | ViewRequest::PreVote
-            | ViewRequest::Promise { .. }
-            | ViewRequest::Accept(_)
+            ViewRequest::CatchUp | ViewRequest::PreVote | ViewRequest::Promise { .. }
                 if !self.voter.is_current() =>
             {
+                Decision::Defer
+            }
+            // A removed member never catches up, and its position counts without its vote.
+            ViewRequest::ReadPosition { .. } if !self.voter.is_current() && self.is_in_group() => {
                 Decision::Defer
             }
             ViewRequest::ReadState => Decision::Reply(self.describe_state()),
@@ -371,14 +403,25 @@ impl Member {
             ViewRequest::Promise { number } if !self.grant_promise(context, number) => {
                 Decision::Refuse
             }
-            ViewRequest::Accept(view) if !self.accept_view(context, view) => Decision::Refuse,
-            ViewRequest::Promise { .. } | ViewRequest::Accept(_) => {
-                Decision::Reply(ViewReply::Voted { accepted: self.voter.votes.accepted, status })
+            ViewRequest::Promise { .. } => self.describe_vote(status, is_position_known),
+            ViewRequest::ReadPosition { number } if !self.raise_promise(context, number) => {
+                Decision::Refuse
+            }
+            ViewRequest::ReadPosition { .. } => {
+                self.retry_feed(context, peer);
+                let deadline = inbound.received_at + DISK_CHECK_TIMEOUT;
+                match is_position_known
+                    || (!self.log.has_sole_holder() && self.wakeup.poll_deadline(context, deadline))
+                {
+                    true => self.describe_vote(status, true),
+                    false => Decision::Defer,
+                }
             }
             ViewRequest::RepeatVote => true.into(),
             ViewRequest::Announce(view) => {
                 self.record_installed_view(context, view);
-                true.into()
+                self.retry_feed(context, peer);
+                (self.promised_number() == view.number).into()
             }
             ViewRequest::ReturnCounter(counter) => {
                 self.handle_returned_counter(context, counter);
@@ -388,39 +431,13 @@ impl Member {
                 self.raise_min_trusted_number(context, min_trusted_number);
                 true.into()
             }
-            ViewRequest::DescribeLog { .. } | ViewRequest::ReadFormerEntries { .. }
-                if !guard.is_checked() =>
-            {
-                Decision::Defer
-            }
-            ViewRequest::ReadFormerEntries { number, former_number, after } => {
-                self.serve_former_entries(context, number, former_number, after)
-            }
-            ViewRequest::DescribeLog { number } => self.describe_log(context, number),
-            ViewRequest::InstallLog { .. } if !guard.may_store_reports() => Decision::Defer,
-            ViewRequest::InstallLog { view, installed, ref fingerprints, missing_view } => {
-                self.install_backup_log(context, view, installed, fingerprints, missing_view)
-            }
-            ViewRequest::ListEntries { number, ref buckets } => {
-                self.serve_log(context, number, |log, _| log.list_entries(buckets))
-            }
-            ViewRequest::ReadEntries { number, ref agents } => {
-                self.serve_log(context, number, |log, io| log.read_entries(io, agents))
-            }
-            ViewRequest::StoreReports { number, index, ref mut reports, missing_view } => {
-                let reports = std::mem::take(reports);
-                self.record_report_arrival(context, peer);
-                self.store_backup_reports(
-                    context,
-                    guard,
-                    (peer, number),
-                    index,
-                    reports,
-                    missing_view,
-                )
-            }
             ViewRequest::Resign => self.accept_resignation(context, peer).into(),
         }
+    }
+
+    fn describe_vote(&self, status: VoterStatus, has_position: bool) -> Decision {
+        let (accepted, log) = (self.voter.votes.accepted, has_position.then(|| self.log.state()));
+        Decision::Reply(ViewReply::Voted { accepted, status, log })
     }
 
     fn send_reply(&self, context: &mut Context, inbound: &InboundRequest, reply: ViewReply) {

@@ -1,44 +1,50 @@
-//! Chooses the primary and the backup of each of this hub's groups, and replicates the session log
-//! between them.
+//! Chooses the primary of each of this hub's groups, and replicates the group's session log.
 //!
-//! A confirmed report is on both disks, and each view's log starts from the previous view's. So a
-//! node's progress outlives any one hub, and a crash of all of them.
+//! This is Viewstamped Replication in which every start counts as a possible rollback. A majority stores
+//! each confirmed report. A process is trusted only once it has installed a view from a running primary,
+//! and a new view starts with the highest position of enough trusted members, or of all. So a report
+//! outlives any crashes, and the rollback of any minority.
 //!
 //! | Module | Job |
 //! |---|---|
 //! | [`roles`], [`failure_detector`] | Decide when to propose a view. They affect only availability. |
 //! | [`proposal`], [`voter`] | The two sides of a view change |
-//! | [`sources`], [`log_copy`] | Carry the log from one view into the next. |
-//! | [`missing_log`], [`former_logs`] | Carry it later, if its hubs were away. |
-//! | [`replication`] | Stores reports at both hubs. |
+//! | [`positions`] | Selects the log with which a view starts. |
+//! | [`replication`] | Writes reports in batches, and confirms them. |
+//! | [`subscribers`], [`feed`] | The two ends of a feed, which carries the log to another member |
+//! | [`log`], [`recent_batches`], [`log_copy`] | The log, and the two ways to bring it up to date |
 //! | [`rollback_guard`] | Detects that this hub's disk was restored. |
 //! | [`group_losses`] | Detects that a majority of a group was. |
 //!
-//! docs/protocol/views.md and docs/protocol/session-log.md give the rules.
+//! docs/protocol/views.md and docs/protocol/quorum-log.md give the rules.
 
 mod failure_detector;
-mod former_logs;
+mod feed;
 mod group_losses;
 mod log;
 mod log_copy;
 mod member;
-mod missing_log;
+pub mod migrations;
+mod positions;
 mod proposal;
+mod recent_batches;
 mod replication;
 mod requests;
 mod roles;
 mod rollback_guard;
-mod sources;
+mod subscribers;
 mod voter;
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::session_log::{SessionEntry, SessionReport};
-use zoweave_protocol::wire::view::{RollbackCounter, SessionSummary, ViewBody, ViewFrame};
+use zoweave_protocol::wire::feed::SessionSummary;
+use zoweave_protocol::wire::view::{RollbackCounter, ViewBody, ViewFrame};
 use zoweave_protocol::{AgentId, Group, HubId, Instant, View};
 use zoweave_runtime::LinkId;
 
-use self::log::read_log_tags;
+use self::log::list_stored_logs;
 use self::member::Member;
 pub use self::replication::BatchIndex;
 use self::requests::InboundRequest;
@@ -65,9 +71,11 @@ pub struct ViewStatus {
     pub is_serving: bool,
     /// Whether this hub has caught up on the group's votes since its start.
     pub is_voting: bool,
-    /// Whether this hub is a backup that has not copied the whole log.
+    /// Whether this hub has installed a view since its start, so that its log counts in a view change.
+    pub is_trusted: bool,
+    /// Whether this hub is installing another member's log.
     pub is_copying: bool,
-    /// The members whose answers this hub's catch-up, view change or read of a missing log waits for.
+    /// The members whose answers this hub's catch-up or view change waits for.
     pub awaited_members: Vec<HubId>,
 }
 
@@ -76,6 +84,7 @@ impl Views {
         let guard = RollbackGuard::load(&context.io.store);
         let mut views = Self { members: HashMap::default(), guard };
         views.update_groups(context);
+        views.check_restore_marks(context);
         views
     }
 
@@ -95,7 +104,7 @@ impl Views {
         self.members.get(&home)?.get_serving_view()
     }
 
-    /// Adds `report` to the log. [`Event::ReportsStored`] follows for the returned batch, unless
+    /// Adds `report` to the log. [`Event::BatchConfirmed`] follows for the returned batch, unless
     /// [`Event::PrimaryEnded`] does. Without `is_urgent`, the batch waits for further reports.
     pub fn append_report(
         &mut self,
@@ -110,8 +119,8 @@ impl Views {
     /// Includes the reports that are not yet confirmed, as [`Self::read_entry`] does.
     pub fn get_entry_summary(&self, home: HubId, agent: AgentId) -> Option<SessionSummary> {
         let member = self.members.get(&home)?;
-        let unstored = member.get_unstored_entry(agent).map(log::summarize_entry);
-        unstored.into_iter().chain(member.log.get_summary(agent)).max_by_key(|entry| entry.version)
+        let unwritten = member.get_unwritten_entry(agent).map(log::summarize_entry);
+        unwritten.into_iter().chain(member.log.get_summary(agent)).max_by_key(|entry| entry.version)
     }
 
     pub fn read_entry(
@@ -123,14 +132,25 @@ impl Views {
         self.get_entry_summary(home, agent)?;
         let member = &self.members[&home];
         let mut entry = member.log.read_entry(context.io, agent).unwrap_or_default();
-        entry.merge(member.get_unstored_entry(agent).cloned().unwrap_or_default());
+        entry.merge(member.get_unwritten_entry(agent).cloned().unwrap_or_default());
         entry.normalize_claims();
         Some(entry)
     }
 
-    /// Whether an absent hub may have entries that the log lacks. [`Event::ViewChanged`] follows a change.
-    pub fn has_missing_log(&self, home: HubId) -> bool {
-        self.members.get(&home).is_some_and(|member| member.log.missing_view().is_some())
+    /// Returns the batch whose confirmation shows that this hub is still the primary, and that a majority
+    /// stores what it has read about `agent`. If a round shows the former, `has_round`, there may be none.
+    pub fn require_confirmed_read(
+        &mut self,
+        now: Instant,
+        (home, agent): (HubId, AgentId),
+        has_round: bool,
+    ) -> Option<BatchIndex> {
+        let member = self.members.get_mut(&home)?;
+        match has_round && member.get_unwritten_entry(agent).is_none() {
+            _ if mutation::is_removed(Rule::VerdictAwaitsConfirmation) => None,
+            true => member.get_last_unconfirmed_batch(),
+            false => member.schedule_batch(now),
+        }
     }
 
     /// The group may have lost the successor of any attachment from a view below the result.
@@ -166,7 +186,7 @@ impl Views {
         }
     }
 
-    /// Whether this hub has resigned, and its backup may still take over.
+    /// Whether this hub has resigned, and another member may still take over.
     pub fn is_handing_over(&self, home: HubId) -> bool {
         self.members.get(&home).is_some_and(Member::is_handing_over)
     }
@@ -188,10 +208,21 @@ impl Views {
                 let received_at = context.io.now.monotonic;
                 let inbound =
                     InboundRequest { peer, link, group_version, request_id, received_at, request };
-                member.handle_request(context, &mut self.guard, inbound);
+                member.handle_request(context, &self.guard, inbound);
             }
             (Some(LinkRole::OutboundHub(peer)), ViewBody::Reply(reply)) => {
                 member.handle_reply(context, &mut self.guard, peer, request_id, reply);
+            }
+            (Some(LinkRole::InboundHub(peer)), ViewBody::FeedRequest(request)) => {
+                member.handle_feed_request(
+                    context,
+                    (peer, link, request_id),
+                    group_version,
+                    request,
+                );
+            }
+            (Some(LinkRole::OutboundHub(_)), ViewBody::FeedReply(reply)) => {
+                member.handle_feed_reply(context, (link, request_id), reply);
             }
             _ => context.reject_frame(link, "View"),
         }
@@ -205,13 +236,12 @@ impl Views {
                 members.for_each(|member| member.handle_connect(context, hub));
             }
             Event::PeerDisconnected { hub } => {
-                self.guard.suspect_member(hub);
                 members.for_each(|member| member.handle_disconnect(context, hub));
             }
             Event::PeerStalled { hub } => {
-                self.guard.suspect_member(hub);
                 members.for_each(|member| member.handle_stall(context, hub))
             }
+            Event::LinkClosed { link } => members.for_each(|member| member.remove_subscriber(link)),
             Event::WitnessCurrent | Event::WitnessResumed { .. } | Event::WarmUpFinished => {
                 self.members[0].wakeup.request_flush()
             }
@@ -238,10 +268,8 @@ impl Views {
             {
                 member.wakeup.request_flush();
             }
-            member.confirm_batches(context, &self.guard);
             member.flush(context, witness, &mut self.guard);
         }
-        self.send_counters(context);
     }
 
     pub(crate) fn next_timeout(&self) -> Option<Instant> {
@@ -252,9 +280,11 @@ impl Views {
 
     fn update_groups(&mut self, context: &mut Context) {
         let (federation, hub) = (context.federation.clone(), context.hub_id);
-        let joined =
-            federation.groups().filter(|group| group.contains(hub)).map(|group| group.home);
-        let stored = read_log_tags(&context.io.store).into_iter().map(|(home, _)| home);
+        // A former member's position can be needed until a view of the new version starts.
+        let is_involved =
+            |group: &&Group| group.contains(hub) || group.previous_cosigners.contains(&hub);
+        let joined = federation.groups().filter(is_involved).map(|group| group.home);
+        let stored = list_stored_logs(&context.io.store);
         for home in [hub].into_iter().chain(joined).chain(stored) {
             // A removed hub's group has no cosigners, so it reaches no quorum.
             let group = federation.get_group(home).cloned().unwrap_or(Group {

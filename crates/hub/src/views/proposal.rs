@@ -2,28 +2,32 @@
 //!
 //! 0. A majority agrees to vote. Nothing durable changes, so a member that is cut off, or that
 //!    suspects a working primary, disturbs nobody.
-//! 1. A majority promises the new number. No lower view can be installed afterwards, and the highest
-//!    view that these members have accepted is at least the last installed one.
-//! 2. The proposer reads that view's log. A source promises first, so the log can confirm no more.
-//! 3. The proposer and its backup install the log under the new number.
-//! 4. A majority accepts the view. Only then may the log grow.
+//! 1. A majority promises the new number. No lower view can confirm anything afterwards.
+//! 2. The proposer selects a log by the members' [positions](super::positions), and reads it.
+//! 3. A majority installs that log under the new number. Only then may it grow.
 //!
 //! A member that is restored during a vote can catch up from members that have not voted yet, and so
-//! lose its vote. Steps 1 and 4 therefore count only if no voter has served a catch-up between its
-//! answer in an earlier step and its vote, or else once the same processes have answered again.
+//! lose its vote. Step 1 therefore counts only if no voter has served a catch-up between its pre-vote and
+//! its promise, or else once the same processes have answered again.
+
+use std::collections::VecDeque;
 
 use rand::RngExt;
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::wire::feed::{LogState, Position};
 use zoweave_protocol::wire::view::{ViewReply, ViewRequest, VoterStatus};
 use zoweave_protocol::{HubId, Instant, View};
 
-use super::failure_detector::{BUSY_FACTOR, HEARTBEAT_INTERVAL, SUSPICION_TIMEOUTS};
+use super::failure_detector::{
+    BUSY_FACTOR, HEARTBEAT_INTERVAL, SUSPICION_TIMEOUTS, get_round_trip,
+};
+use super::feed::{Feed, FeedStatus};
 use super::member::Member;
+use super::positions::{Answer, LogOrigin, Survey, is_read_quorum};
 use super::requests::Purpose;
 use super::roles::Cause;
 use super::rollback_guard::RollbackGuard;
-use super::sources::LogSources;
 use crate::{Context, Event};
 
 /// A view number is a multiple of this, plus its proposer's index in the group.
@@ -34,40 +38,45 @@ const MAX_ROUND_STEP: u64 = 1024;
 pub(super) struct Proposal {
     phase: Phase,
     pub cause: Cause,
-    /// The members that have granted this phase's request.
+    /// The members that have granted step 0 or 1, whichever is in progress.
     voters: HashSet<HubId>,
     /// Those that served no catch-up between their previous answer and their vote.
     unread_voters: HashSet<HubId>,
-    /// Once `voters` is a majority, those that have yet to answer again.
-    unrepeated_voters: Option<HashSet<HubId>>,
-    /// The members that have granted any request, and whether each can store reports.
-    responders: HashMap<HubId, bool>,
-    /// From each member's latest vote on its open link.
-    catch_up_counts: HashMap<HubId, u64>,
+    /// Once `voters` is a majority: that majority, and whether each has answered again.
+    repeated_voters: Option<HashMap<HubId, bool>>,
+    /// From each member's latest answer on its open link.
+    statuses: HashMap<HubId, VoterStatus>,
+    positions: HashMap<HubId, Answer>,
     last_view: Option<View>,
     has_refusal: bool,
     /// The start of the timeout.
-    pub progressed_at: Instant,
+    progressed_at: Instant,
 }
 
 enum Phase {
     PreVote,
     Promise,
-    ReadLog(LogSources),
-    InstallLog(View),
-    Accept(View),
+    ReadPositions,
+    /// The sources that remain.
+    ReadLog(VecDeque<(HubId, LogState)>),
+    ClearLog,
+    Install(View),
 }
 
 impl Proposal {
     fn record_vote(&mut self, peer: HubId, status: VoterStatus) {
         self.voters.insert(peer);
-        self.responders.insert(peer, status.can_store_reports);
-        let previous_count = self.catch_up_counts.insert(peer, status.catch_up_count);
+        let previous_count = self.statuses.insert(peer, status).map(|status| status.catch_up_count);
         if previous_count == Some(status.catch_up_count)
             || mutation::is_removed(Rule::CatchUpRequiresRepeatedVote)
         {
             self.unread_voters.insert(peer);
         }
+    }
+
+    fn list_unrepeated_voters(&self) -> impl Iterator<Item = HubId> {
+        let voters = self.repeated_voters.iter().flatten();
+        voters.filter(|(_, has_repeated)| !**has_repeated).map(|(&voter, _)| voter)
     }
 }
 
@@ -88,21 +97,28 @@ impl Member {
         self.proposal.as_ref().is_some_and(|proposal| !matches!(proposal.phase, Phase::PreVote))
     }
 
-    /// Whether a proposal of this member has completed step 1.
+    /// Whether a proposal of this member has a majority's promises, and knows the last view.
     pub fn has_promises(&self) -> bool {
-        (self.proposal.as_ref())
-            .is_some_and(|open| !matches!(open.phase, Phase::PreVote | Phase::Promise))
+        self.proposal.as_ref().is_some_and(|open| {
+            !matches!(open.phase, Phase::PreVote | Phase::Promise | Phase::ReadPositions)
+        })
+    }
+
+    /// Returns the member whose log this proposer reads, and the state that it has reported.
+    pub fn get_awaited_source(&self) -> Option<(HubId, LogState)> {
+        let Phase::ReadLog(sources) = &self.proposal.as_ref()?.phase else { return None };
+        sources.front().copied()
     }
 
     pub fn start_proposal(&mut self, context: &mut Context, cause: Cause) {
         self.proposal = Some(Proposal {
             phase: Phase::PreVote,
             cause,
-            unread_voters: HashSet::default(),
             voters: HashSet::default(),
-            unrepeated_voters: None,
-            responders: HashMap::default(),
-            catch_up_counts: HashMap::default(),
+            unread_voters: HashSet::default(),
+            repeated_voters: None,
+            statuses: HashMap::default(),
+            positions: HashMap::default(),
             last_view: None,
             has_refusal: false,
             progressed_at: context.io.now.monotonic,
@@ -110,144 +126,275 @@ impl Member {
         self.broadcast_request(context, Purpose::Proposal, ViewRequest::PreVote);
     }
 
-    pub fn abandon_proposal(&mut self) {
+    pub fn abandon_proposal(&mut self, context: &mut Context) {
         if self.is_proposing() {
-            self.cancel_copy();
+            self.close_feed(context);
+            self.end_leadership(context);
         }
         self.proposal = None;
         self.requests.cancel_requests(Purpose::Proposal);
     }
 
-    /// A link reaches one process, so the next link to `peer` may reach a restored one.
-    pub fn withdraw_vote(&mut self, peer: HubId) {
-        let Some(proposal) = &mut self.proposal else { return };
-        proposal.catch_up_counts.swap_remove(&peer);
-        if proposal.voters.contains(&peer) && !mutation::is_removed(Rule::VotersAnswerAgain) {
-            self.abandon_proposal();
+    pub fn record_proposal_progress(&mut self, context: &Context) {
+        if self.has_promises()
+            && let Some(proposal) = &mut self.proposal
+        {
+            proposal.progressed_at = context.io.now.monotonic;
         }
     }
 
-    pub fn handle_proposal_reply(&mut self, peer: HubId, reply: ViewReply) {
+    /// A link reaches one process, so the next link to `peer` may reach a restored one.
+    pub fn withdraw_vote(&mut self, context: &mut Context, peer: HubId) {
         let Some(proposal) = &mut self.proposal else { return };
-        match (reply, &mut proposal.phase, &mut proposal.unrepeated_voters) {
+        proposal.statuses.swap_remove(&peer);
+        proposal.positions.swap_remove(&peer);
+        let is_needed = match &proposal.phase {
+            Phase::PreVote | Phase::Promise => {
+                proposal.voters.contains(&peer) && !mutation::is_removed(Rule::VotersAnswerAgain)
+            }
+            Phase::ReadLog(sources) => sources.iter().any(|(source, _)| *source == peer),
+            Phase::ReadPositions | Phase::ClearLog | Phase::Install(_) => false,
+        };
+        if is_needed {
+            self.abandon_proposal(context);
+        }
+    }
+
+    pub fn handle_proposal_reply(&mut self, context: &Context, peer: HubId, reply: ViewReply) {
+        let Some(proposal) = &mut self.proposal else { return };
+        match (reply, &proposal.phase, &mut proposal.repeated_voters) {
             (ViewReply::PreVoted(status), Phase::PreVote, _) => proposal.record_vote(peer, status),
-            (ViewReply::Voted { accepted, status }, Phase::Promise | Phase::Accept(_), _) => {
+            (
+                ViewReply::Voted { accepted, status, log },
+                Phase::Promise | Phase::ReadPositions,
+                _,
+            ) => {
                 proposal.last_view = proposal.last_view.max(accepted);
                 proposal.record_vote(peer, status);
+                let (trust, round_trip) = (status.trust, get_round_trip(context, peer));
+                proposal
+                    .positions
+                    .extend(log.map(|state| (peer, Answer { state, trust, round_trip })));
             }
-            (ViewReply::Granted, _, Some(voters)) => _ = voters.swap_remove(&peer),
-            (ViewReply::LogDescription(description), Phase::ReadLog(sources), _) => {
-                sources.add_description(peer, description);
-                proposal.responders.entry(peer).or_insert(true);
-            }
-            (ViewReply::Granted, Phase::InstallLog(_), _) => _ = proposal.voters.insert(peer),
+            (ViewReply::Granted, _, Some(voters)) => _ = voters.insert(peer, true),
             _ => proposal.has_refusal = true,
         }
     }
 
     pub fn advance_proposal(&mut self, context: &mut Context, guard: &mut RollbackGuard) {
         let Some(mut proposal) = self.proposal.take() else { return };
-        while self.poll_phase(context, &mut proposal) {
-            self.requests.cancel_requests(Purpose::Proposal);
-            (proposal.voters, proposal.unread_voters, proposal.unrepeated_voters) =
-                Default::default();
-            (proposal.progressed_at, proposal.has_refusal) = (context.io.now.monotonic, false);
-            proposal.phase = match proposal.phase {
-                Phase::PreVote => self.request_promises(context, &mut proposal),
+        loop {
+            let next_phase = match proposal.phase {
+                Phase::PreVote if !self.poll_pre_votes(context, &proposal) => break,
+                Phase::PreVote => {
+                    self.requests.cancel_requests(Purpose::Proposal);
+                    (proposal.voters, proposal.unread_voters) = Default::default();
+                    let Some(phase) = self.request_promises(context, &mut proposal) else { break };
+                    phase
+                }
                 Phase::Promise => {
-                    context.emit(Event::ViewChanged { home: self.group.home });
-                    Phase::ReadLog(self.request_descriptions(context, proposal.last_view))
+                    if !self.poll_promises(context, &mut proposal) {
+                        break;
+                    }
+                    self.requests.cancel_requests(Purpose::Proposal);
+                    proposal.repeated_voters = None;
+                    Phase::ReadPositions
                 }
-                Phase::ReadLog(ref sources) => {
-                    self.install_log(context, &proposal, sources.missing_view)
+                Phase::ReadPositions => {
+                    let Some(origin) = self.poll_positions(context, &mut proposal) else { break };
+                    self.requests.cancel_requests(Purpose::Proposal);
+                    self.adopt_origin(context, origin, proposal.last_view)
                 }
-                Phase::InstallLog(view) => {
-                    self.accept_view(context, view);
-                    self.broadcast_request(context, Purpose::Proposal, ViewRequest::Accept(view));
-                    Phase::Accept(view)
+                Phase::ReadLog(ref mut sources) if !sources.is_empty() => {
+                    match self.feed.as_ref().map(Feed::get_status) {
+                        None => self.open_feed(context, sources[0].0),
+                        Some(FeedStatus::Installed) => {
+                            sources.pop_front();
+                            self.close_feed(context);
+                            continue;
+                        }
+                        Some(FeedStatus::Closed) => proposal.has_refusal = true,
+                        Some(FeedStatus::Opening | FeedStatus::Installing) => {}
+                    }
+                    break;
                 }
-                Phase::Accept(view) => {
+                Phase::ClearLog if !self.log.clear(context.io) => {
+                    self.wakeup.request_flush();
+                    break;
+                }
+                Phase::ReadLog(_) | Phase::ClearLog => {
+                    let (number, group_version) = (self.promised_number(), self.group.version);
+                    let backup =
+                        self.select_backup(context, &proposal.statuses, proposal.last_view);
+                    let view = View { number, primary: self.hub, backup, group_version };
+                    self.begin_leadership(context, view);
+                    Phase::Install(view)
+                }
+                Phase::Install(_) if !self.poll_view_start(context) => break,
+                Phase::Install(view) => {
                     guard.request_counter();
                     return self.complete_view_change(context, view);
                 }
             };
+            proposal.phase = next_phase;
+            (proposal.progressed_at, proposal.has_refusal) = (context.io.now.monotonic, false);
         }
         let has_timed_out = self.poll_phase_timeout(context, &proposal);
-        if let (true, Phase::InstallLog(view)) = (has_timed_out, &proposal.phase) {
-            self.roles.failed_backup = Some(view.backup);
-            // It may be the only candidate, and then gets more time.
-            self.detector.record_delay(context, view.backup, proposal.progressed_at);
-        }
         self.proposal = Some(proposal);
         if has_timed_out {
-            self.abandon_proposal();
+            self.abandon_proposal(context);
         }
     }
 
     /// Returns whether the proposal must start over.
     fn poll_phase_timeout(&mut self, context: &Context, proposal: &Proposal) -> bool {
         let start = proposal.progressed_at;
-        let mut awaited_members =
-            self.requests.list_peers([Purpose::Proposal, Purpose::Copy]).into_iter();
+        let final_deadline = start + *SUSPICION_TIMEOUTS.end() * BUSY_FACTOR;
         let is_stuck = match &proposal.phase {
-            Phase::PreVote => proposal.has_refusal,
-            Phase::ReadLog(sources) if sources.is_undecided() => false,
-            Phase::ReadLog(_) | Phase::InstallLog(_) => {
-                awaited_members.all(|member| self.poll_peer(context, member, Some(start)).is_some())
+            // An untrusted voter may have installed the leader's view since its answer.
+            Phase::PreVote => {
+                proposal.has_refusal
+                    || (self.is_majority(proposal.voters.len() + 1)
+                        && !self.has_trusted_voters(proposal)
+                        && self.wakeup.poll_deadline(context, start + *SUSPICION_TIMEOUTS.start()))
             }
             // Starting over can overcome a refusal, but finds no faster voter.
-            Phase::Promise | Phase::Accept(_) => {
-                awaited_members.all(|member| {
+            Phase::Promise => {
+                self.requests.list_peers([Purpose::Proposal]).into_iter().all(|member| {
                     !context.links.is_responsive(member)
                         && (proposal.has_refusal
                             || self.poll_peer(context, member, Some(start)).is_some())
-                }) || proposal
-                    .unrepeated_voters
-                    .iter()
-                    .flatten()
-                    .any(|&voter| self.poll_peer(context, voter, Some(start)).is_some())
-                    || self
-                        .wakeup
-                        .poll_deadline(context, start + *SUSPICION_TIMEOUTS.end() * BUSY_FACTOR)
+                }) || (proposal.list_unrepeated_voters())
+                    .any(|voter| self.poll_peer(context, voter, Some(start)).is_some())
+                    || self.wakeup.poll_deadline(context, final_deadline)
             }
+            Phase::ReadLog(sources) => {
+                proposal.has_refusal || self.poll_peer(context, sources[0].0, Some(start)).is_some()
+            }
+            Phase::ReadPositions | Phase::Install(_) => {
+                proposal.has_refusal || self.wakeup.poll_deadline(context, final_deadline)
+            }
+            Phase::ClearLog => false,
         };
         is_stuck && self.wakeup.poll_deadline(context, start + HEARTBEAT_INTERVAL)
     }
 
-    /// Returns whether the phase is complete.
-    fn poll_phase(&mut self, context: &mut Context, proposal: &mut Proposal) -> bool {
-        let has_majority = self.is_majority(proposal.voters.len() + 1);
-        match &mut proposal.phase {
-            Phase::PreVote => {
-                has_majority
-                    && (proposal.cause != Cause::SilentPeer || self.poll_leader_timeout(context))
-            }
-            Phase::ReadLog(sources) => {
-                if sources.is_undecided() {
-                    proposal.progressed_at = context.io.now.monotonic;
-                }
-                self.poll_log_sources(context, sources)
-            }
-            Phase::InstallLog(_) => !proposal.voters.is_empty(),
-            Phase::Promise | Phase::Accept(_) if mutation::is_removed(Rule::VotersAnswerAgain) => {
-                has_majority
-            }
-            Phase::Promise | Phase::Accept(_)
-                if self.is_majority(proposal.unread_voters.len() + 1) =>
-            {
-                true
-            }
-            Phase::Promise | Phase::Accept(_) => {
-                if has_majority && proposal.unrepeated_voters.is_none() {
-                    let voters = proposal.unrepeated_voters.insert(proposal.voters.clone()).clone();
-                    self.send_request(context, Purpose::Proposal, voters, ViewRequest::RepeatVote);
-                }
-                proposal.unrepeated_voters.as_ref().is_some_and(HashSet::is_empty)
-            }
-        }
+    fn poll_pre_votes(&mut self, context: &Context, proposal: &Proposal) -> bool {
+        self.is_majority(proposal.voters.len() + 1)
+            && self.has_trusted_voters(proposal)
+            && (proposal.cause != Cause::SilentPeer || self.poll_leader_timeout(context))
     }
 
-    fn request_promises(&mut self, context: &mut Context, proposal: &mut Proposal) -> Phase {
+    /// Whether step 2 can succeed. Otherwise the promises would only stop the members' installs.
+    fn has_trusted_voters(&self, proposal: &Proposal) -> bool {
+        let trusts = proposal.statuses.values().map(|status| status.trust);
+        is_read_quorum(self.group.members().count(), trusts.chain([self.log.get_trust()]))
+    }
+
+    /// Returns whether step 1 is complete, and then keeps only the positions that count.
+    fn poll_promises(&mut self, context: &mut Context, proposal: &mut Proposal) -> bool {
+        if !self.is_majority(proposal.voters.len() + 1) {
+            return false;
+        }
+        if self.is_majority(proposal.unread_voters.len() + 1)
+            || mutation::is_removed(Rule::VotersAnswerAgain)
+        {
+            return true;
+        }
+        if proposal.repeated_voters.is_none() {
+            let voters = proposal.voters.clone();
+            proposal.repeated_voters = Some(voters.iter().map(|&voter| (voter, false)).collect());
+            self.send_request(context, Purpose::Proposal, voters, ViewRequest::RepeatVote);
+        }
+        let is_complete = proposal.list_unrepeated_voters().next().is_none();
+        if let Some(voters) = proposal.repeated_voters.as_ref().filter(|_| is_complete) {
+            // Another voter may have lost its promise before the majority had it.
+            proposal.positions.retain(|hub, _| voters.contains_key(hub));
+        }
+        is_complete
+    }
+
+    /// Asks the other members for their positions while those at hand do not suffice.
+    fn poll_positions(
+        &mut self,
+        context: &mut Context,
+        proposal: &mut Proposal,
+    ) -> Option<LogOrigin> {
+        let (state, trust) = (self.log.state(), self.log.get_trust());
+        proposal
+            .positions
+            .insert(self.hub, Answer { state, trust, round_trip: Default::default() });
+        let (members, former_members) =
+            (Vec::from_iter(self.group.members()), self.list_former_members());
+        let mut awaited_members = members.clone();
+        awaited_members
+            .extend(former_members.iter().flatten().filter(|hub| !members.contains(hub)));
+        awaited_members.retain(|hub| !proposal.positions.contains_key(hub));
+        let mut absent_members = awaited_members.clone();
+        absent_members.retain(|&hub| self.poll_absence(context, hub, proposal.progressed_at));
+        let installed_number = self.voter.votes.installed.map_or(0, |view| view.number);
+        let survey = Survey {
+            proposer: self.hub,
+            answers: &proposal.positions,
+            members: &members,
+            former_members: former_members.as_deref(),
+            absent_members: &absent_members,
+            min_tag: installed_number.max(self.losses.min_trusted_number),
+        };
+        let origin = survey.select_origin();
+        if origin.is_none() && !proposal.has_refusal {
+            let asked_members = self.requests.list_peers([Purpose::Proposal]);
+            awaited_members.retain(|hub| !asked_members.contains(hub));
+            let request = ViewRequest::ReadPosition { number: self.promised_number() };
+            self.send_request(context, Purpose::Proposal, awaited_members, request);
+        }
+        origin
+    }
+
+    /// Returns the members before the group's last change, unless a view is known to have started since.
+    fn list_former_members(&self) -> Option<Vec<HubId>> {
+        let is_settled =
+            self.voter.votes.installed.is_some_and(|view| view.group_version == self.group.version);
+        let cosigners = &self.group.previous_cosigners;
+        (!is_settled && !cosigners.is_empty() && !mutation::is_removed(Rule::FormerGroupIsRead))
+            .then(|| cosigners.iter().copied().chain([self.group.home]).collect())
+    }
+
+    /// Sessions continue only if the new log has every report that this process accepted from them.
+    fn adopt_origin(
+        &mut self,
+        context: &mut Context,
+        origin: LogOrigin,
+        last_view: Option<View>,
+    ) -> Phase {
+        // After restores of a majority, a view of this hub's former process can exceed its current one.
+        let is_own_view = |view: View| {
+            view.primary == self.hub
+                && (self.primary.is_none() || view.number <= self.log.position().tag)
+        };
+        let keeps_log = origin == LogOrigin::Sources(Vec::new());
+        if !last_view.is_none_or(is_own_view) || (self.primary.is_some() && !keeps_log) {
+            self.follows_other_primary = true;
+            self.end_primary(context);
+        }
+        context.emit(Event::ViewChanged { home: self.group.home });
+        let LogOrigin::Sources(sources) = origin else {
+            if last_view.is_some() {
+                let home = self.group.home;
+                tracing::warn!(%home, "no majority has the session log; nodes will report theirs again");
+            }
+            let state = LogState { position: Position::default(), is_dirty: true };
+            self.log.set_state(&mut context.io.store, state);
+            return Phase::ClearLog;
+        };
+        Phase::ReadLog(sources.into())
+    }
+
+    fn request_promises(
+        &mut self,
+        context: &mut Context,
+        proposal: &mut Proposal,
+    ) -> Option<Phase> {
         tracing::info!(home = %self.group.home, cause = ?proposal.cause, "changing the view");
         let index = self.group.members().position(|member| member == self.hub).unwrap_or_default();
         // The clock keeps a number from repeating even if the whole group has lost its votes. While the
@@ -261,35 +408,17 @@ impl Member {
         if !self.raise_promise(context, number) {
             // The number exceeds the limit, which has risen by the next attempt.
             proposal.has_refusal = true;
-            return Phase::PreVote;
+            return None;
         }
         proposal.last_view = self.voter.votes.accepted;
         self.broadcast_request(context, Purpose::Proposal, ViewRequest::Promise { number });
-        Phase::Promise
-    }
-
-    fn install_log(
-        &mut self,
-        context: &mut Context,
-        proposal: &Proposal,
-        missing_view: Option<View>,
-    ) -> Phase {
-        let (number, group_version) = (self.promised_number(), self.group.version);
-        let backup = self.select_backup(context, &proposal.responders, proposal.last_view);
-        let view = View { number, primary: self.hub, backup, group_version };
-        self.log.install_as_primary(&mut context.io.store, number, missing_view);
-        self.readable_number = number;
-        let (installed, fingerprints) = (self.voter.votes.installed, self.log.list_fingerprints());
-        let request = ViewRequest::InstallLog { view, installed, fingerprints, missing_view };
-        self.send_request(context, Purpose::Proposal, [backup], request);
-        Phase::InstallLog(view)
+        Some(Phase::Promise)
     }
 
     fn complete_view_change(&mut self, context: &mut Context, view: View) {
         tracing::info!(home = %self.group.home, view.number, backup = %view.backup, "hub is primary");
-        self.roles.failed_backup = None;
         self.record_installed_view(context, view);
         self.broadcast_request(context, Purpose::Announcement, ViewRequest::Announce(view));
-        self.begin_primary(context, view);
+        self.begin_primary(view);
     }
 }

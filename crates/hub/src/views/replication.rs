@@ -1,5 +1,6 @@
-//! Stores each batch of reports at the primary and at the backup, whose disks sync in parallel.
-//! The batch is confirmed once a majority also stores the primary's rollback counter.
+//! The primary writes reports in batches, and confirms a batch once a majority stores it durably.
+//!
+//! Its own disk syncs in parallel with the followers', and need not be among that majority.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -7,63 +8,81 @@ use std::time::Duration;
 use zoweave_protocol::collections::{Entry, HashMap};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::session_log::{MAX_CLAIM_COUNT, SessionEntry, SessionReport};
+use zoweave_protocol::wire::feed::Batch;
 use zoweave_protocol::wire::split_into_batches;
-use zoweave_protocol::wire::view::{BucketFingerprints, ViewReply, ViewRequest};
+use zoweave_protocol::wire::view::ViewRequest;
 use zoweave_protocol::{AgentId, HubId, Instant, View};
 use zoweave_runtime::store::CommitNumber;
 
-use super::log_copy::{CopyMode, LogCopy};
-use super::member::{Decision, Member};
+use super::member::Member;
 use super::requests::Purpose;
 use super::rollback_guard::RollbackGuard;
+use super::subscribers::Source;
 use crate::{Context, Event};
 
-/// How long a report for which nothing waits may wait to share a batch, and so two syncs.
-const MAX_REPORT_DELAY: Duration = Duration::from_millis(250);
-/// With this many unanswered frames, further reports merge in memory.
-const MAX_UNANSWERED_FRAME_COUNT: usize = 256;
+/// How long a report for which nothing waits may wait to share a batch, and how long the followers that
+/// no confirmation needs wait for one.
+const MAX_DELAY: Duration = Duration::from_millis(250);
+/// With this many unconfirmed batches, further reports merge in memory.
+const MAX_UNCONFIRMED_BATCH_COUNT: usize = 256;
+/// Scheduling alone delays a confirmation by this much, so it is not overdue before.
+const MIN_CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(10);
+/// Between requests to a member that has no feed.
+const REMINDER_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Increases for as long as a process stays a group's primary.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct BatchIndex(u64);
 
-/// It outlasts the view changes in which the process succeeds itself.
+/// Exists from the start of a view, and outlasts the view changes in which the process succeeds itself.
 pub(super) struct Primary {
     pub view: View,
     /// The reports of `next_batch`, and when it is due.
-    unstored_reports: HashMap<AgentId, SessionReport>,
+    unwritten_reports: HashMap<AgentId, SessionReport>,
     next_batch: BatchIndex,
     batch_deadline: Option<Instant>,
-    /// Oldest first. The first has the index `answered_frame_count` in this view.
-    unanswered_frames: VecDeque<ReportFrame>,
-    answered_frame_count: u64,
-    /// The rollback counter that covers every batch so far.
-    counter_value: u64,
-    /// The batches that the backup stores, and that await their counters. Oldest first.
-    answered_batches: VecDeque<StoredBatch>,
-    confirmed_batch: Option<BatchIndex>,
-    /// A commit whose sync was requested at that time, to detect a stalled disk.
-    pub timed_sync: Option<(CommitNumber, Instant)>,
+    /// Oldest first.
+    unconfirmed_batches: VecDeque<WrittenBatch>,
 }
 
-struct ReportFrame {
-    reports: Vec<SessionReport>,
-    /// Set in the last frame of a batch.
-    completes: Option<StoredBatch>,
-}
-
-#[derive(Clone, Copy)]
-struct StoredBatch {
+struct WrittenBatch {
     batch: BatchIndex,
-    /// The commit that stores it at the primary.
-    commit: CommitNumber,
-    counter_value: u64,
+    /// A large batch has several indexes in the log, and this is the last.
+    log_index: u64,
+    written_at: Instant,
 }
 
-/// Exists from the member's step 3 until it promises a higher number.
-pub(super) struct Backup {
-    view: View,
-    stored_frame_count: u64,
+/// Exists from a proposer's own install until it promises a higher number.
+pub(super) struct Leadership {
+    pub view: View,
+    /// The cosigners and the home hub in the view's version of the group.
+    members: Vec<HubId>,
+    first_index: u64,
+    /// This hub's own copy is durable up to here.
+    durable_index: Option<u64>,
+    /// Oldest first.
+    unsynced_writes: VecDeque<UnsyncedWrite>,
+    next_reminder_time: Instant,
+}
+
+struct UnsyncedWrite {
+    log_index: u64,
+    commit: CommitNumber,
+    written_at: Instant,
+}
+
+impl Leadership {
+    fn count_majority(&self) -> usize {
+        match mutation::is_removed(Rule::MajorityConfirmsBatch) {
+            true => self.members.len() / 2,
+            false => self.members.len() / 2 + 1,
+        }
+    }
+
+    fn record_write(&mut self, context: &mut Context, log_index: u64) {
+        let (commit, written_at) = (context.io.request_sync(), context.io.now.monotonic);
+        self.unsynced_writes.push_back(UnsyncedWrite { log_index, commit, written_at });
+    }
 }
 
 impl Member {
@@ -71,35 +90,52 @@ impl Member {
         Some(self.primary.as_ref()?.view).filter(|view| view.number == self.promised_number())
     }
 
-    pub fn get_unstored_entry(&self, agent: AgentId) -> Option<&SessionEntry> {
-        Some(&self.primary.as_ref()?.unstored_reports.get(&agent)?.entry)
+    pub fn get_unwritten_entry(&self, agent: AgentId) -> Option<&SessionEntry> {
+        Some(&self.primary.as_ref()?.unwritten_reports.get(&agent)?.entry)
     }
 
-    pub fn begin_primary(&mut self, context: &mut Context, view: View) {
+    /// Makes this hub's log the start of `view`. The followers install it through their feeds.
+    pub fn begin_leadership(&mut self, context: &mut Context, view: View) {
+        self.log.install_as_primary(context.io, view.number);
+        self.record_accepted_view(context, view);
+        let first_index = self.log.position().index;
+        let leadership = self.leadership.insert(Leadership {
+            view,
+            members: self.group.members().collect(),
+            first_index,
+            durable_index: None,
+            unsynced_writes: VecDeque::new(),
+            next_reminder_time: context.io.now.monotonic,
+        });
+        leadership.record_write(context, first_index);
+    }
+
+    pub fn end_leadership(&mut self, context: &mut Context) {
+        self.leadership = None;
+        self.close_subscribers(context);
+        self.requests.cancel_requests(Purpose::Announcement);
+    }
+
+    /// Returns whether a majority has installed this hub's view.
+    pub fn poll_view_start(&mut self, context: &mut Context) -> bool {
+        let first_index = self.leadership.as_ref().map(|leadership| leadership.first_index);
+        first_index.is_some() && self.poll_confirmed_index(context) >= first_index
+    }
+
+    pub fn begin_primary(&mut self, view: View) {
         let primary = self.primary.get_or_insert_with(|| Primary {
             view,
-            unstored_reports: HashMap::default(),
+            unwritten_reports: HashMap::default(),
             next_batch: BatchIndex::default(),
             batch_deadline: None,
-            unanswered_frames: VecDeque::new(),
-            answered_frame_count: 0,
-            counter_value: 0,
-            answered_batches: VecDeque::new(),
-            confirmed_batch: None,
-            timed_sync: None,
+            unconfirmed_batches: VecDeque::new(),
         });
-        (primary.view, primary.answered_frame_count) = (view, 0);
-        // A backup that copies in the background does not have these reports yet.
-        self.requests.cancel_requests(Purpose::Reports);
-        for frame in std::mem::take(&mut primary.unanswered_frames) {
-            self.send_reports(context, frame);
-        }
+        primary.view = view;
     }
 
     pub fn end_primary(&mut self, context: &mut Context) {
         if self.primary.take().is_some() {
             tracing::info!(home = %self.group.home, "hub is no longer primary");
-            self.requests.cancel_requests(Purpose::Reports);
             self.requests.cancel_requests(Purpose::Resignation);
             context.emit(Event::PrimaryEnded { home: self.group.home });
         }
@@ -111,9 +147,8 @@ impl Member {
         report: SessionReport,
         is_urgent: bool,
     ) -> Option<BatchIndex> {
-        self.schedule_batch(if is_urgent { now } else { now + MAX_REPORT_DELAY });
-        let primary = self.primary.as_mut()?;
-        match primary.unstored_reports.entry(report.agent) {
+        let batch = self.schedule_batch(if is_urgent { now } else { now + MAX_DELAY })?;
+        match self.primary.as_mut()?.unwritten_reports.entry(report.agent) {
             Entry::Vacant(entry) => _ = entry.insert(report),
             Entry::Occupied(entry) => {
                 let merged = entry.into_mut();
@@ -124,139 +159,7 @@ impl Member {
                 }
             }
         }
-        Some(primary.next_batch)
-    }
-
-    /// A backup that has restarted refuses the next batch, which may be empty.
-    pub fn verify_backup(&mut self, now: Instant, reconnected_peer: HubId) {
-        if self.primary.as_ref().is_some_and(|primary| primary.view.backup == reconnected_peer) {
-            self.schedule_batch(now);
-        }
-    }
-
-    pub fn replicate_reports(&mut self, context: &mut Context, guard: &mut RollbackGuard) {
-        let may_store = self.get_serving_view().is_some() && guard.may_store_reports();
-        let Some(primary) = self.primary.as_mut().filter(|_| may_store) else { return };
-        if primary.unanswered_frames.len() + primary.answered_batches.len()
-            >= MAX_UNANSWERED_FRAME_COUNT
-            || primary
-                .batch_deadline
-                .take_if(|time| self.wakeup.poll_deadline(context, *time))
-                .is_none()
-        {
-            return;
-        }
-        let batch = primary.next_batch;
-        primary.next_batch.0 += 1;
-        let reports: Vec<_> = std::mem::take(&mut primary.unstored_reports).into_values().collect();
-        if !reports.is_empty() {
-            primary.counter_value = guard.require_counter();
-        }
-        let counter_value = primary.counter_value;
-        self.write_reports(context, guard, reports.clone());
-        let commit = context.io.request_sync();
-        let mut frames: Vec<_> = split_into_batches(reports).collect();
-        let last_reports = frames.pop().unwrap_or_default();
-        for reports in frames {
-            self.send_reports(context, ReportFrame { reports, completes: None });
-        }
-        let completes = Some(StoredBatch { batch, commit, counter_value });
-        self.send_reports(context, ReportFrame { reports: last_reports, completes });
-        if mutation::is_removed(Rule::BackupStoresBeforeConfirmation) {
-            context.emit(Event::ReportsStored { home: self.group.home, batch, commit });
-        }
-    }
-
-    pub fn handle_reports_reply(&mut self, reply: ViewReply) {
-        let Some(primary) = &mut self.primary else { return };
-        let ViewReply::ReportsStored { frame_count } = reply else {
-            return self.roles.failed_backup = Some(primary.view.backup);
-        };
-        while primary.answered_frame_count < frame_count
-            && let Some(frame) = primary.unanswered_frames.pop_front()
-        {
-            primary.answered_frame_count += 1;
-            primary.answered_batches.extend(frame.completes);
-        }
-    }
-
-    pub fn confirm_batches(&mut self, context: &mut Context, guard: &RollbackGuard) {
-        let Some(primary) = &mut self.primary else { return };
-        while let Some(StoredBatch { batch, commit, .. }) =
-            primary.answered_batches.pop_front_if(|batch| guard.is_replicated(batch.counter_value))
-        {
-            primary.confirmed_batch = Some(batch);
-            context.emit(Event::ReportsStored { home: self.group.home, batch, commit });
-            self.wakeup.request_flush();
-        }
-    }
-
-    pub fn is_batch_confirmed(&self, batch: BatchIndex) -> bool {
-        self.primary.as_ref().is_some_and(|primary| primary.confirmed_batch >= Some(batch))
-    }
-
-    /// Step 3 at the backup.
-    pub fn install_backup_log(
-        &mut self,
-        context: &mut Context,
-        view: View,
-        installed: Option<View>,
-        fingerprints: &BucketFingerprints,
-        missing_view: Option<View>,
-    ) -> Decision {
-        if !self.raise_promise(context, view.number) {
-            return Decision::Refuse;
-        }
-        if self.backup.as_ref().is_some_and(|backup| backup.view == view) {
-            return true.into();
-        }
-        self.end_primary(context);
-        if self.copy.is_none() {
-            self.log.raise_missing_view(&mut context.io.store, missing_view);
-            self.start_copy(context, view.primary, fingerprints, CopyMode::Replace);
-        }
-        // A log that a later view change may need as a source must stay complete.
-        let is_copying = !self.copy.as_ref().is_some_and(LogCopy::is_complete);
-        if is_copying && installed.is_none_or(|view| view.number <= self.log.view_number()) {
-            return Decision::Defer;
-        }
-        self.log.install_as_backup(&mut context.io.store, view.number, is_copying, missing_view);
-        self.backup = Some(Backup { view, stored_frame_count: 0 });
-        true.into()
-    }
-
-    pub fn complete_background_copy(&mut self, context: &mut Context) {
-        if let Some(backup) = &self.backup {
-            let (number, missing_view) = (backup.view.number, self.log.missing_view());
-            self.log.install_as_backup(&mut context.io.store, number, false, missing_view);
-            self.cancel_copy();
-        }
-    }
-
-    pub fn store_backup_reports(
-        &mut self,
-        context: &mut Context,
-        guard: &mut RollbackGuard,
-        (primary, number): (HubId, u64),
-        index: u64,
-        reports: Vec<SessionReport>,
-        missing_view: Option<View>,
-    ) -> Decision {
-        let Some(backup) = self.backup.as_mut().filter(|Backup { view, stored_frame_count }| {
-            (view.primary, view.number) == (primary, number)
-                && index <= *stored_frame_count
-                && !self.log.is_over_quota()
-        }) else {
-            return Decision::Refuse;
-        };
-        let is_new = index == backup.stored_frame_count;
-        backup.stored_frame_count += u64::from(is_new);
-        let frame_count = backup.stored_frame_count;
-        if is_new {
-            self.write_reports(context, guard, reports);
-            self.log.set_missing_view(&mut context.io.store, missing_view);
-        }
-        Decision::Reply(ViewReply::ReportsStored { frame_count })
+        Some(batch)
     }
 
     /// Returns the index of the batch, unless this hub is not the primary.
@@ -269,32 +172,163 @@ impl Member {
         Some(primary.next_batch)
     }
 
-    fn send_reports(&mut self, context: &mut Context, frame: ReportFrame) {
-        let Some(primary) = &mut self.primary else { return };
-        let View { number, backup, .. } = primary.view;
-        let index = primary.answered_frame_count + primary.unanswered_frames.len() as u64;
-        let (reports, missing_view) = (frame.reports.clone(), self.log.missing_view());
-        let request = ViewRequest::StoreReports { number, index, reports, missing_view };
-        if let Some(StoredBatch { commit, .. }) = frame.completes {
-            primary.timed_sync.get_or_insert((commit, context.io.now.monotonic));
-        }
-        primary.unanswered_frames.push_back(frame);
-        self.send_request(context, Purpose::Reports, [backup], request);
+    pub fn get_last_unconfirmed_batch(&self) -> Option<BatchIndex> {
+        Some(self.primary.as_ref()?.unconfirmed_batches.back()?.batch)
     }
 
-    fn write_reports(
-        &mut self,
-        context: &mut Context,
-        guard: &mut RollbackGuard,
-        reports: Vec<SessionReport>,
-    ) {
-        if !reports.is_empty() {
+    /// Returns when the oldest write began that enough followers store, but this hub's disk does not.
+    pub fn get_overtaken_write_time(&self, context: &Context) -> Option<Instant> {
+        let leadership = self.leadership.as_ref()?;
+        let write = (leadership.unsynced_writes.iter())
+            .find(|write| !context.io.is_durable(write.commit))?;
+        let has_write = |index: &u64| *index >= write.log_index;
+        let follower_count = self.list_stored_indexes(leadership).filter(has_write).count();
+        (follower_count + 1 >= leadership.count_majority()).then_some(write.written_at)
+    }
+
+    /// Lists the other members that do not store this primary's batches.
+    pub fn list_missing_followers(&self) -> Vec<HubId> {
+        let is_following = |hub: &HubId| {
+            self.subscribers.iter().any(|feed| feed.peer == *hub && feed.stored_index.is_some())
+        };
+        self.group.members().filter(|hub| *hub != self.hub && !is_following(hub)).collect()
+    }
+
+    pub fn replicate_reports(&mut self, context: &mut Context, guard: &mut RollbackGuard) {
+        if self.get_serving_view().is_some() {
+            self.confirm_batches(context);
+            self.write_batch(context, guard);
+            self.send_batches(context);
+        }
+        self.remind_members(context);
+    }
+
+    fn confirm_batches(&mut self, context: &mut Context) {
+        let confirmed_index = self.poll_confirmed_index(context);
+        let Some(primary) = &mut self.primary else { return };
+        let is_confirmed = |batch: &mut WrittenBatch| Some(batch.log_index) <= confirmed_index;
+        let batches = std::iter::from_fn(|| primary.unconfirmed_batches.pop_front_if(is_confirmed));
+        if let Some(WrittenBatch { batch, .. }) = batches.last() {
+            context.emit(Event::BatchConfirmed { home: self.group.home, batch });
+        }
+    }
+
+    /// Returns the highest index that a majority stores. If this hub's own sync would raise it, a flush
+    /// follows that sync.
+    fn poll_confirmed_index(&mut self, context: &mut Context) -> Option<u64> {
+        let mut indexes: Vec<_> = self.list_stored_indexes(self.leadership.as_ref()?).collect();
+        indexes.sort_unstable_by(|first, second| second.cmp(first));
+        let leadership = self.leadership.as_mut()?;
+        let is_durable = |write: &mut UnsyncedWrite| context.io.is_durable(write.commit);
+        while let Some(write) = leadership.unsynced_writes.pop_front_if(is_durable) {
+            leadership.durable_index = Some(write.log_index);
+        }
+        let find_index = |follower_count: usize| match follower_count {
+            0 => Some(u64::MAX),
+            _ => indexes.get(follower_count - 1).copied(),
+        };
+        let majority = leadership.count_majority();
+        let with_own_copy = find_index(majority - 1);
+        let confirmed_index = find_index(majority).max(with_own_copy.min(leadership.durable_index));
+        if confirmed_index < with_own_copy
+            && let Some(write) = (leadership.unsynced_writes.iter())
+                .find(|write| Some(write.log_index) > confirmed_index)
+        {
+            self.wakeup.request_flush_after(context, write.commit);
+        }
+        confirmed_index
+    }
+
+    fn list_stored_indexes(&self, leadership: &Leadership) -> impl Iterator<Item = u64> {
+        let followers =
+            self.subscribers.iter().filter(|feed| leadership.members.contains(&feed.peer));
+        followers.filter_map(|feed| feed.stored_index)
+    }
+
+    fn write_batch(&mut self, context: &mut Context, guard: &mut RollbackGuard) {
+        let (Some(primary), Some(leadership)) = (&mut self.primary, &mut self.leadership) else {
+            return;
+        };
+        if primary.unconfirmed_batches.len() >= MAX_UNCONFIRMED_BATCH_COUNT
+            || (primary.batch_deadline.take_if(|time| self.wakeup.poll_deadline(context, *time)))
+                .is_none()
+        {
+            return;
+        }
+        let mut reports: Vec<_> =
+            std::mem::take(&mut primary.unwritten_reports).into_values().collect();
+        reports.iter_mut().for_each(|report| report.entry.normalize_claims());
+        let tag = leadership.view.number;
+        if reports.is_empty() {
+            self.log.append_batch(context.io, Batch { tag, reports: Vec::new() });
+        } else {
             guard.request_counter();
         }
-        for SessionReport { agent, entry, is_complete } in reports {
-            let has_gap = self.copy.as_mut().is_some_and(|copy| copy.record_report(agent))
-                || (!is_complete && self.log.get_summary(agent).is_none());
-            self.log.extend_entry(context.io, agent, entry, has_gap);
+        for reports in split_into_batches(reports) {
+            self.log.append_batch(context.io, Batch { tag, reports });
         }
+        let (log_index, written_at) = (self.log.position().index, context.io.now.monotonic);
+        leadership.record_write(context, log_index);
+        primary.unconfirmed_batches.push_back(WrittenBatch {
+            batch: primary.next_batch,
+            log_index,
+            written_at,
+        });
+        primary.next_batch.0 += 1;
+    }
+
+    /// The fastest followers get each batch at once. They are one more than a confirmation needs, so any
+    /// one member may be slow. The others get batches together, and at once while a confirmation is overdue.
+    fn send_batches(&mut self, context: &mut Context) {
+        let (Some(primary), Some(leadership)) = (&self.primary, &self.leadership) else { return };
+        let (now, majority) = (context.io.now.monotonic, leadership.count_majority());
+        let stored_indexes = || self.list_stored_indexes(leadership);
+        let has_all_followers = stored_indexes().count() + 1 == leadership.members.len();
+        let common_index = stored_indexes().min().filter(|_| has_all_followers).unwrap_or(0);
+        self.log.recent.drop_batches_up_to(common_index);
+
+        self.subscribers
+            .sort_by_key(|feed| (feed.stored_index.is_none(), feed.estimate_latency(now)));
+        let needed_followers = self.subscribers.iter().take(majority - 1);
+        let timeout = needed_followers.map(|feed| feed.latency.compute_timeout()).max();
+        let timeout = timeout.unwrap_or_default().max(MIN_CONFIRMATION_TIMEOUT);
+        let overdue_time =
+            primary.unconfirmed_batches.front().map(|batch| batch.written_at + timeout);
+        let (source, mut rank) = (Source { group: &self.group, log: &self.log, common_index }, 0);
+        self.subscribers.retain_mut(|feed| {
+            rank += 1;
+            if !feed.has_unsent_batches(source.log) {
+                return true;
+            }
+            let deadline = *feed.send_deadline.get_or_insert(now + MAX_DELAY);
+            let is_due = rank <= majority
+                || self
+                    .wakeup
+                    .poll_deadline(context, deadline.min(overdue_time.unwrap_or(deadline)));
+            !is_due || feed.send_window(context.io, source)
+        });
+    }
+
+    /// A member without a feed may have missed the view, or have promised a higher number to a proposer
+    /// that gave up. Its refusal then makes this hub propose again.
+    fn remind_members(&mut self, context: &mut Context) {
+        let is_started = self.get_serving_view().is_some();
+        let Some(leadership) = &mut self.leadership else { return };
+        let has_feed = |hub: HubId| self.subscribers.iter().any(|feed| feed.peer == hub);
+        let is_reminded =
+            |hub| self.requests.list_requests(Purpose::Announcement).any(|open| open.peer == hub);
+        let members: Vec<_> = (self.group.members())
+            .filter(|&hub| hub != self.hub && !has_feed(hub) && !is_reminded(hub))
+            .collect();
+        if members.is_empty() || !self.wakeup.poll_deadline(context, leadership.next_reminder_time)
+        {
+            return;
+        }
+        leadership.next_reminder_time = context.io.now.monotonic + REMINDER_INTERVAL;
+        let request = match is_started {
+            true => ViewRequest::Announce(leadership.view),
+            false => ViewRequest::ReadPosition { number: leadership.view.number },
+        };
+        self.send_request(context, Purpose::Announcement, members, request);
     }
 }

@@ -23,13 +23,10 @@ pub(super) struct InboundRequest {
 pub(super) enum Purpose {
     Announcement,
     CatchUp,
-    Copy,
     Counter,
     Heartbeat,
     Loss,
-    MissingLog,
     Proposal,
-    Reports,
     Resignation,
 }
 
@@ -60,13 +57,17 @@ impl Requests {
     ) {
         let (hub, now) = (context.hub_id, context.io.now.monotonic);
         for peer in peers.into_iter().filter(|&peer| peer != hub) {
-            self.request_count += 1;
-            let (id, request) = (self.request_count, request.clone());
+            let (id, request) = (self.allocate_id(), request.clone());
             let mut open =
                 OpenRequest { purpose, peer, created_at: now, sent_at: now, id, request };
             open.transmit(context, group);
             self.open.push_back(open);
         }
+    }
+
+    pub fn allocate_id(&mut self) -> u64 {
+        self.request_count += 1;
+        self.request_count
     }
 
     pub fn resend_requests(&mut self, context: &mut Context, group: &Group, peer: HubId) {
@@ -86,12 +87,6 @@ impl Requests {
     /// Replies to the canceled requests are ignored.
     pub fn cancel_requests(&mut self, purpose: Purpose) {
         self.open.retain(|open| open.purpose != purpose);
-    }
-
-    pub fn cancel_counters_up_to(&mut self, value: u64) {
-        self.open.retain(|open| {
-            !matches!(open.request, ViewRequest::StoreCounter(counter) if counter.value <= value)
-        });
     }
 
     /// Lists the oldest first.
@@ -115,7 +110,7 @@ impl OpenRequest {
         self.sent_at = context.io.now.monotonic;
         let frame = build_frame(group, self.id, ViewBody::Request(self.request.clone()));
         match self.purpose {
-            // The sender's own counter, vote or log must be durable first.
+            // The sender's own counter or promise must be durable first.
             Purpose::Counter | Purpose::Proposal if self.request != ViewRequest::PreVote => {
                 context.io.send(link, frame)
             }

@@ -1,8 +1,7 @@
 //! Decides when a member proposes a view, and with which backup.
 //!
 //! The **leader** is the proposer of the number that the member has promised. A member that could
-//! replace the leader exchanges heartbeats with it. A primary judges its backup by the answers to its
-//! reports.
+//! replace the leader exchanges heartbeats with it. A follower's failure causes no view change.
 
 use std::time::Duration;
 
@@ -10,8 +9,7 @@ use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::view::{ViewReply, ViewRequest, VoterStatus};
 use zoweave_protocol::{HubId, Instant, View};
 
-use super::failure_detector::{SUSPICION_TIMEOUTS, get_round_trip};
-use super::log_copy::CopyMode;
+use super::failure_detector::get_round_trip;
 use super::member::{Decision, Member};
 use super::requests::Purpose;
 use crate::witness::Witness;
@@ -24,17 +22,11 @@ const MIN_COMPARED_ROUND_TRIP: Duration = Duration::from_millis(10);
 pub(super) struct Roles {
     /// Whether a node of the group has a link to this hub.
     pub has_nodes: bool,
-    /// The backup that refused a report, or did not install the log.
-    pub failed_backup: Option<HubId>,
-    /// Whether this hub could confirm no report, because its own group stores no rollback counter.
-    pub is_counter_stalled: bool,
     /// Whether the cosigners would reject this hub's rounds, because its clock differs from theirs.
     pub is_clock_wrong: bool,
     is_stopping: bool,
     handover: Handover,
     suspected_since: Option<Instant>,
-    /// When a primary with a stalled counter replaces a backup that has not taken over.
-    takeover_deadline: Option<Instant>,
 }
 
 #[derive(Default, Clone, Copy, PartialEq, Eq)]
@@ -51,6 +43,7 @@ pub(super) enum Cause {
     NoLeader,
     FailedPeer,
     SilentPeer,
+    /// The members have changed, or a majority of them was restored.
     GroupChange,
     Failback,
 }
@@ -76,9 +69,19 @@ impl Member {
         self.wakeup.request_flush();
     }
 
-    pub fn end_handover(&mut self, context: &mut Context) {
-        self.roles.handover = Handover::Refused;
-        context.emit(Event::ViewChanged { home: self.group.home });
+    /// The handover has failed once no member that could still answer may take over.
+    pub fn record_resignation_reply(&mut self, context: &mut Context, is_granted: bool) {
+        let mut awaited_members = self.requests.list_peers([Purpose::Resignation]).into_iter();
+        if is_granted {
+            self.requests.cancel_requests(Purpose::Resignation);
+        } else if awaited_members.all(|member| !context.links.is_responsive(member)) {
+            self.roles.handover = Handover::Refused;
+            context.emit(Event::ViewChanged { home: self.group.home });
+        }
+    }
+
+    pub fn can_be_primary(&self, context: &Context) -> bool {
+        !self.roles.is_clock_wrong && !context.io.store.is_disk_full()
     }
 
     /// Returns whether this member will try to take over.
@@ -111,12 +114,11 @@ impl Member {
     /// Starts a proposal if there is a cause, and withdraws a pre-vote whose cause has ended.
     pub fn update_roles(&mut self, context: &mut Context, witness: &Witness) {
         self.update_handover(context);
-        self.poll_takeover_deadline(context);
         if self.is_proposing() {
             return;
         }
         match (self.poll_cause(context, witness), &mut self.proposal) {
-            (None, _) => self.abandon_proposal(),
+            (None, _) => self.abandon_proposal(context),
             (Some(cause), None) => self.start_proposal(context, cause),
             (Some(cause), Some(proposal)) => {
                 if std::mem::replace(&mut proposal.cause, cause) != cause {
@@ -126,47 +128,37 @@ impl Member {
         }
     }
 
-    /// Prefers another operator and failure domain, and then the shortest round trip. A hub of the
-    /// last view has the log, and gives way only to one that is twice as near. `candidates` says
-    /// whether each can store reports.
+    /// Prefers another operator and failure domain, and then the shortest round trip. Nodes have links to
+    /// the hubs of the last view, so those give way only to one that is twice as near.
     pub fn select_backup(
         &self,
         context: &Context,
-        candidates: &HashMap<HubId, bool>,
+        voters: &HashMap<HubId, VoterStatus>,
         last_view: Option<View>,
     ) -> HubId {
         let rank_candidate = |&hub: &HubId| {
             let is_dependent = context.federation.can_fail_together(self.hub, hub);
-            let has_log = last_view.is_some_and(|view| [view.primary, view.backup].contains(&hub));
+            let has_nodes =
+                last_view.is_some_and(|view| [view.primary, view.backup].contains(&hub));
             let round_trip = get_round_trip(context, hub).max(MIN_COMPARED_ROUND_TRIP);
-            let has_failed = self.roles.failed_backup == Some(hub)
-                || !candidates[&hub]
+            let has_failed = voters.get(&hub).is_none_or(|status| !status.can_be_primary)
                 || !context.links.is_responsive(hub);
-            (has_failed, is_dependent, if has_log { round_trip / 2 } else { round_trip })
+            (has_failed, is_dependent, if has_nodes { round_trip / 2 } else { round_trip })
         };
-        let candidates = self.group.members().filter(|member| candidates.contains_key(member));
-        candidates.min_by_key(rank_candidate).expect("a majority has another member")
-    }
-
-    /// Copies the acting primary's log before a failback, so that the view change copies little.
-    pub fn start_prefetch(&mut self, context: &mut Context, reply: ViewReply) {
-        if let (ViewReply::LogDescription(log), Some(leader)) = (reply, self.get_leader()) {
-            self.log.raise_missing_view(&mut context.io.store, log.missing_view);
-            self.start_copy(context, leader, &log.fingerprints, CopyMode::Replace);
-        }
+        let candidates = self.group.members().filter(|&member| member != self.hub);
+        candidates.min_by_key(rank_candidate).expect("a group has a cosigner")
     }
 
     fn can_take_over(&self, context: &Context) -> bool {
-        // A change of the group settles only with a new view, which an absent home hub cannot propose.
+        // Only a view settles a change of the group or makes a member trusted, and an absent home hub
+        // proposes none.
         let needs_view = self.is_in_group()
-            && self.has_obsolete_view()
+            && (self.has_obsolete_view() || !self.log.is_trusted())
             && !context.links.is_responsive(self.group.home);
         // With two members, every majority includes the home hub.
         let has_capacity = self.group.cosigners.len() > 1
             && (self.roles.has_nodes || needs_view)
-            && !self.roles.is_counter_stalled
-            && !self.roles.is_clock_wrong
-            && !context.io.store.is_disk_full();
+            && self.can_be_primary(context);
         (self.hub == self.group.home || has_capacity) && !self.roles.is_stopping
     }
 
@@ -175,7 +167,9 @@ impl Member {
             return None;
         }
         if let Some(view) = self.get_serving_view() {
-            return self.poll_backup(context, view);
+            let is_obsolete = view.group_version != self.group.version
+                || view.number < self.losses.min_trusted_number;
+            return is_obsolete.then_some(Cause::GroupChange);
         }
         let Some(leader) = self.get_leader().filter(|&leader| leader != self.hub) else {
             return Some(Cause::NoLeader);
@@ -184,15 +178,12 @@ impl Member {
             return Some(Cause::Failback);
         }
         let cause = self.poll_leader(context, leader);
-        // The other members leave the first attempt to the backup, which has the log.
-        let is_first = self.backup.is_some()
-            || self.primary.is_some()
+        // The other members leave the first attempt to the backup, which the nodes have joined.
+        let is_first = self.primary.is_some()
             || self.hub == self.group.home
-            || self
-                .voter
-                .votes
-                .accepted
-                .is_some_and(|view| !context.links.is_responsive(view.backup));
+            || self.voter.votes.accepted.is_some_and(|view| {
+                view.backup == self.hub || !context.links.is_responsive(view.backup)
+            });
         self.roles.suspected_since =
             cause.and(self.roles.suspected_since.or(Some(context.io.now.monotonic)));
         let deadline =
@@ -200,82 +191,32 @@ impl Member {
         cause.filter(|_| is_first || self.wakeup.poll_deadline(context, deadline))
     }
 
-    fn poll_backup(&mut self, context: &Context, view: View) -> Option<Cause> {
-        if view.group_version != self.group.version {
-            return Some(Cause::GroupChange);
-        }
-        if self.roles.failed_backup.is_some() {
-            return Some(Cause::FailedPeer);
-        }
-        // The only possible backup is not replaced. If it restarts, it refuses the next report.
-        (self.group.cosigners.len() > 1).then_some(())?;
-        self.poll_backup_failure(context, view.backup)
-    }
-
     /// Returns whether the home hub is ready to take over from a working primary.
-    fn poll_failback(&mut self, context: &mut Context, witness: &Witness) -> bool {
-        let number = self.promised_number();
-        let Some(view) = self.voter.votes.installed.filter(|view| view.number == number) else {
-            return false;
-        };
-        if context.io.store.is_disk_full() || self.roles.is_clock_wrong {
-            return false;
-        }
-        let has_log = match &self.copy {
-            Some(copy) => copy.is_complete() || copy.has_failed,
-            None => self.log.view_number() == number,
-        };
-        if !has_log && self.copy.is_none() && self.requests.get_oldest_time(Purpose::Copy).is_none()
-        {
-            let request = ViewRequest::DescribeLog { number };
-            self.send_request(context, Purpose::Copy, [view.primary], request);
-        }
-        // The group's mail would wait for the dials.
-        let is_warm = (context.links.get_warm_up_deadline())
-            .is_none_or(|deadline| self.wakeup.poll_deadline(context, deadline));
-        has_log && is_warm && witness.has_caught_up(self.hub)
+    fn poll_failback(&mut self, context: &Context, witness: &Witness) -> bool {
+        self.get_followed_view().is_some_and(|view| Some(view) == self.voter.votes.installed)
+            && self.can_be_primary(context)
+            && witness.has_caught_up(self.hub)
+            // The group's mail would wait for the dials.
+            && (context.links.get_warm_up_deadline())
+                .is_none_or(|deadline| self.wakeup.poll_deadline(context, deadline))
     }
 
-    /// Nodes join only the backup, so no other member takes over if its counter is stalled too.
-    fn poll_takeover_deadline(&mut self, context: &Context) {
-        let Some(view) = self
-            .get_serving_view()
-            .filter(|_| self.roles.is_counter_stalled && self.roles.has_nodes)
-        else {
-            return self.roles.takeover_deadline = None;
-        };
-        let deadline = context.io.now.monotonic + *SUSPICION_TIMEOUTS.end();
-        if self.wakeup.poll_deadline(context, *self.roles.takeover_deadline.get_or_insert(deadline))
-        {
-            (self.roles.failed_backup, self.roles.takeover_deadline) = (Some(view.backup), None);
-        }
-    }
-
-    /// A primary that stops, whose disk is full or stalled, whose counter is stalled, or whose clock
-    /// is wrong, resigns. It serves until it is deposed.
+    /// A primary that stops, whose disk is full or stalled, or whose clock is wrong, resigns. It serves
+    /// until it is deposed.
     fn update_handover(&mut self, context: &mut Context) {
-        let Some(primary) = &mut self.primary else {
+        let Some(backup) = self.primary.as_ref().map(|primary| primary.view.backup) else {
             return self.roles.handover = Handover::Unneeded;
         };
-        primary.timed_sync.take_if(|(commit, _)| context.io.is_durable(*commit));
-        // A backup whose answers are outstanding too may share the slow disk.
-        let (backup, unanswered_since) =
-            (primary.view.backup, self.requests.get_oldest_time(Purpose::Reports));
-        let stalled_since = primary.timed_sync.map(|(_, time)| time).filter(|&time| {
-            let deadline = time + self.detector.compute_timeout(context, backup);
-            self.wakeup.poll_deadline(context, deadline)
-                && unanswered_since.is_none_or(|oldest| oldest > time)
+        // Followers whose syncs are outstanding too may share the slow disk.
+        let stalled_since = self.get_overtaken_write_time(context).filter(|&time| {
+            self.wakeup
+                .poll_deadline(context, time + self.detector.compute_timeout(context, backup))
         });
-        if !(self.roles.is_stopping
-            || self.roles.is_counter_stalled
-            || self.roles.is_clock_wrong
-            || stalled_since.is_some()
-            || context.io.store.is_disk_full())
-        {
+        if !self.roles.is_stopping && stalled_since.is_none() && self.can_be_primary(context) {
             self.roles.handover = Handover::Unneeded;
         } else if self.roles.handover == Handover::Unneeded && self.group.cosigners.len() > 1 {
             self.roles.handover = Handover::Requested;
-            self.send_request(context, Purpose::Resignation, [backup], ViewRequest::Resign);
+            self.broadcast_request(context, Purpose::Resignation, ViewRequest::Resign);
             if let Some(time) = stalled_since {
                 self.detector.record_delay(context, backup, time);
             }

@@ -16,14 +16,13 @@ use zoweave_runtime::{Store, Table};
 use super::member::Member;
 use super::proposal::MAX_MEMBER_COUNT;
 use super::requests::{OpenRequest, Purpose};
-use super::rollback_guard::RollbackGuard;
 use crate::{Context, table_ids};
 
 /// Without `t` current members, all may have been rolled back. The catch-up then lasts this much longer,
 /// so that the running nodes can redial and return their rollback counters.
 const COLD_START_DELAY: Duration = Duration::from_millis(1500);
 
-const VOTES: Table<HubId, Votes> = Table::new(table_ids::VOTES);
+pub(super) const VOTES: Table<HubId, Votes> = Table::new(table_ids::VOTES);
 
 pub(super) struct Voter {
     pub votes: Votes,
@@ -111,14 +110,11 @@ impl Member {
         self.describe_state()
     }
 
-    pub fn describe_voter(&self, context: &Context, guard: &RollbackGuard) -> VoterStatus {
-        let can_store_reports = guard.may_store_reports()
-            && !self.roles.is_counter_stalled
-            && !self.roles.is_clock_wrong
-            && !context.io.store.is_disk_full();
+    pub fn describe_voter(&self, context: &Context) -> VoterStatus {
         VoterStatus {
             catch_up_count: self.voter.catch_up_count,
-            can_store_reports,
+            can_be_primary: self.can_be_primary(context),
+            trust: self.log.get_trust(),
             min_trusted_number: self.losses.min_trusted_number,
         }
     }
@@ -133,12 +129,8 @@ impl Member {
         self.promised_number() == number
     }
 
-    pub fn accept_view(&mut self, context: &mut Context, view: View) -> bool {
-        let is_accepted = self.raise_promise(context, view.number);
-        if is_accepted {
-            self.merge_votes(context, Votes { accepted: Some(view), ..Votes::default() });
-        }
-        is_accepted
+    pub fn record_accepted_view(&mut self, context: &mut Context, view: View) {
+        self.merge_votes(context, Votes { accepted: Some(view), ..Votes::default() });
     }
 
     pub fn record_installed_view(&mut self, context: &mut Context, view: View) {
@@ -170,13 +162,13 @@ impl Member {
             context.io.store.put(&VOTES, &self.group.home, &self.voter.votes);
         }
         if promised_number > old.promised_number {
-            self.abandon_proposal();
-            self.cancel_copy();
-            self.cancel_missing_log_read();
-            self.reset_heartbeats(context);
-            if !mutation::is_removed(Rule::BackupRefusesLowerView) {
-                self.backup = None;
+            self.abandon_proposal(context);
+            self.end_leadership(context);
+            if !mutation::is_removed(Rule::PromiseEndsFeed) || self.get_followed_view().is_none() {
+                self.close_feed(context);
             }
+            self.reset_heartbeats(context);
+            self.wakeup.request_flush();
         }
         if installed > old.installed && installed.is_some_and(|view| view.primary != self.hub) {
             self.end_primary(context);

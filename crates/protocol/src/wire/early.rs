@@ -1,5 +1,6 @@
 //! Which frames may leave before the writes of their step are durable.
 
+use super::feed::FeedRequest;
 use super::group::{GroupBody, GroupRequest};
 use super::view::{ViewBody, ViewReply};
 use super::{
@@ -42,10 +43,10 @@ impl Frame {
                     )
             ),
             // No quorum counts a state as a vote, so it may include writes that a crash will lose.
-            Self::View(frame) => !matches!(
+            Self::View(frame) => matches!(
                 frame.body,
-                ViewBody::Request(_)
-                    | ViewBody::Reply(ViewReply::State(_) | ViewReply::PreVoted(_))
+                ViewBody::Reply(ViewReply::Granted | ViewReply::Voted { .. })
+                    | ViewBody::FeedRequest(FeedRequest::Acknowledge { .. })
             ),
             Self::Session(frame) => matches!(
                 frame,

@@ -11,6 +11,7 @@ pub mod directory;
 mod early;
 mod error;
 pub mod federation;
+pub mod feed;
 pub mod group;
 pub mod lane;
 pub mod lookup;

@@ -1,20 +1,19 @@
-//! View changes, and the replication of the session log, among the members of a group.
-//!
-//! docs/protocol/views.md and docs/protocol/session-log.md give the rules.
+//! View changes among the members of a group. docs/protocol/views.md gives the rules.
 
 use serde::{Deserialize, Serialize};
 
-use crate::session_log::{SessionEntry, SessionReport};
-use crate::{AgentId, Domain, HubId, Signature, SigningKey, StateVersion, Verify};
+use super::feed::{FeedReply, FeedRequest, LogState};
+use crate::{Domain, HubId, Signature, SigningKey, Verify};
 
-/// The two members that store a group's session log. The primary serves the group's agents.
+/// Names the member that serves a group's agents, and writes its session log.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct View {
     /// Unique to its proposer. The derived order depends on it being the first field.
     pub number: u64,
     pub primary: HubId,
+    /// The member that proposes first if the primary fails, and to which nodes keep a standby link.
     pub backup: HubId,
-    /// The version of the group whose majority accepted the view.
+    /// The version of the group whose majority installs the view.
     pub group_version: u32,
 }
 
@@ -30,8 +29,9 @@ impl View {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Votes {
     pub promised_number: u64,
+    /// The latest view whose log any member is known to have installed.
     pub accepted: Option<View>,
-    /// The latest view that is known to have been accepted by a majority.
+    /// The latest view that is known to have started, because a majority has installed its log.
     pub installed: Option<View>,
     pub rollback_counter: Option<RollbackCounter>,
 }
@@ -58,7 +58,7 @@ impl RollbackCounter {
 pub struct ViewFrame {
     pub home: HubId,
     pub group_version: u32,
-    /// A reply repeats it.
+    /// A reply repeats it. All frames of a feed have the same one.
     pub request_id: u64,
     pub body: ViewBody,
 }
@@ -67,6 +67,8 @@ pub struct ViewFrame {
 pub enum ViewBody {
     Request(ViewRequest),
     Reply(ViewReply),
+    FeedRequest(FeedRequest),
+    FeedReply(FeedReply),
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -79,47 +81,18 @@ pub enum ViewRequest {
     Promise {
         number: u64,
     },
-    Accept(View),
+    /// As `Promise`, but also granted by a member that has promised `number` already.
+    ReadPosition {
+        number: u64,
+    },
     /// Shows that the process which answered the last request on this link is still running.
     RepeatVote,
-    /// A majority has accepted the view.
+    /// The view has started.
     Announce(View),
-    /// Promises `number`, and lets its proposer read the log.
-    DescribeLog {
-        number: u64,
-    },
-    /// Makes the member the backup. It copies the buckets that differ from the sender.
-    InstallLog {
-        view: View,
-        installed: Option<View>,
-        fingerprints: BucketFingerprints,
-        missing_view: Option<View>,
-    },
-    ListEntries {
-        number: u64,
-        buckets: Vec<u8>,
-    },
-    ReadEntries {
-        number: u64,
-        agents: Vec<AgentId>,
-    },
-    /// `index` counts these requests within the view, from 0.
-    StoreReports {
-        number: u64,
-        index: u64,
-        reports: Vec<SessionReport>,
-        missing_view: Option<View>,
-    },
-    /// The primary asks its backup to take over.
+    /// The primary asks to be replaced.
     Resign,
     /// Answered by [`ViewReply::State`], and again once the member is current.
     CatchUp,
-    /// Promises `number`, and reads the next page of the log of view `former_number`.
-    ReadFormerEntries {
-        number: u64,
-        former_number: u64,
-        after: Option<AgentId>,
-    },
     /// To the home hub: a node holds this counter, which the sender has lost.
     ReturnCounter(RollbackCounter),
     /// A majority of the group was restored.
@@ -131,41 +104,39 @@ pub enum ViewRequest {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum ViewReply {
     Granted,
-    /// Grants a promise, or accepts a view.
+    /// Grants a promise.
     Voted {
         accepted: Option<View>,
         status: VoterStatus,
-    },
-    ReportsStored {
-        frame_count: u64,
+        /// Absent while the member has yet to find out whether it was restored.
+        log: Option<LogState>,
     },
     /// Also refuses any request other than [`ViewRequest::ReadState`].
     State(Box<VoterState>),
-    LogDescription(LogDescription),
-    /// All entries of the first `bucket_count` requested buckets.
-    EntryList {
-        bucket_count: u16,
-        entries: Vec<(AgentId, SessionSummary)>,
-    },
-    /// The entries of the first requested agents.
-    Entries(Vec<Option<SessionEntry>>),
     PreVoted(VoterStatus),
-    /// In identifier order. An empty page is the last one.
-    FormerEntries {
-        entries: Vec<(AgentId, SessionEntry)>,
-        missing_view: Option<View>,
-    },
-    /// The member may lack a report of the requested view.
-    LogLost,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VoterStatus {
     /// How often the process has answered [`ViewRequest::CatchUp`] in this group.
     pub catch_up_count: u64,
-    pub can_store_reports: bool,
+    pub can_be_primary: bool,
+    pub trust: Trust,
     /// See [`VoterState::min_trusted_number`].
     pub min_trusted_number: u64,
+}
+
+/// What a member knows about the completeness of its log.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Trust {
+    /// Its disk is known to have been restored, and it has installed no view since.
+    Restored,
+    /// The process has installed no view, so its disk may have been rolled back.
+    Untrusted,
+    /// It has every batch that it has ever acknowledged.
+    Trusted,
+    /// The process has also written every batch with the tag of its position.
+    Writer,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -179,28 +150,4 @@ pub struct VoterState {
     pub is_restored: bool,
     /// The group may have lost the successor of any attachment from a view below this.
     pub min_trusted_number: u64,
-}
-
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LogDescription {
-    /// The number of the view for which the log was installed.
-    pub tag: u64,
-    /// The log has the reports of view `tag`, but may lack what preceded them.
-    pub is_copying: bool,
-    /// Whether the answering process installed the log, so that no restore can have changed it.
-    pub is_live: bool,
-    pub fingerprints: BucketFingerprints,
-    /// An agent without an entry may have one in the log of this view, which is yet to be read.
-    pub missing_view: Option<View>,
-}
-
-/// For each non-empty bucket, its number and the XOR of its summaries' digests. A bucket has the
-/// agents whose identifiers start with that byte.
-pub type BucketFingerprints = Vec<(u8, [u8; 16])>;
-
-/// Two complete entries of an agent with equal summaries cover the same confirmed claims.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SessionSummary {
-    pub version: StateVersion,
-    pub mail_fence: u32,
 }

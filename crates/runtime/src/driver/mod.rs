@@ -229,7 +229,7 @@ impl<M: Machine> Driver<M> {
         let has_capacity = self.writer.has_capacity();
         let connection = self.listener.as_mut().map(LinkListener::wait_for_connection);
         // Any other result of the writer can wait for the next step.
-        let awaits_writer = self.runner.has_held_output()
+        let awaits_writer = self.runner.awaits_sync_result()
             || self.writer.is_checkpoint_running()
             || self.is_writer_blocked
             || !has_capacity;
@@ -352,6 +352,9 @@ impl<M: Machine> Driver<M> {
             self.runner.io_mut().statistics.commit_latency.record_duration(started_at.elapsed());
         }
         let outputs = self.runner.mark_durable(status.durable_commit);
+        if let Some(deadline) = self.runner.get_immediate_step_time() {
+            self.machine_deadline = Some(deadline);
+        }
         let has_outputs = !outputs.is_empty();
         self.perform_outputs(outputs);
         Ok(has_outputs)

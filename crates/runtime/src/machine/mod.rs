@@ -172,6 +172,8 @@ pub struct Io<R> {
     /// Outputs in release order, each with the commit that it waits for.
     held_outputs: VecDeque<(CommitNumber, Vec<Output<R>>)>,
     durable_commit: CommitNumber,
+    /// The commit whose sync causes a step.
+    step_commit: Option<CommitNumber>,
     /// The first step that waited for a sync since `durable_commit` advanced.
     sync_awaited_since: Option<Instant>,
 }
@@ -182,6 +184,7 @@ impl<R> Io<R> {
             now,
             held_outputs: VecDeque::new(),
             durable_commit: store.last_commit(),
+            step_commit: None,
             sync_awaited_since: None,
             clock: ExpiryClock::load(&store, now),
             store,
@@ -254,9 +257,9 @@ impl<R> Io<R> {
         commit
     }
 
-    /// Sends `frame` once `commit` is durable, without waiting for later writes.
-    pub fn send_after(&mut self, commit: CommitNumber, link: LinkId, frame: impl Into<Frame>) {
-        self.hold_outputs(commit, vec![Output::Send { link, frame: frame.into() }]);
+    /// Has a step follow as soon as `commit`, a result of [`Io::request_sync`], is durable.
+    pub fn request_step_after(&mut self, commit: CommitNumber) {
+        self.step_commit = Some(self.step_commit.map_or(commit, |earlier| earlier.min(commit)));
     }
 
     /// Returns the commit whose sync releases the next held output.

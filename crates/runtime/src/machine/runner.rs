@@ -18,7 +18,7 @@ use crate::store::{Batch, CommitNumber, Store};
 /// 2. Write `step.batch` to the disk, in order, and perform `step.outputs`. Run the started tasks of
 ///    `io.workers`, and another step after each.
 /// 3. While [`Runner::is_waiting_for_sync`], sync the disk and perform the outputs that
-///    [`Runner::mark_durable`] returns. Further steps may run during the sync.
+///    [`Runner::mark_durable`] returns. That can change the timeout. Further steps may run during the sync.
 pub struct Runner<M: Machine> {
     machine: M,
     io: Io<M::Reply>,
@@ -88,6 +88,7 @@ impl<M: Machine> Runner<M> {
         self.io.now = now;
         self.io.clock.advance(now);
         self.io.budget.begin_step();
+        self.io.step_commit.take_if(|commit| *commit <= self.io.durable_commit);
         let mut canceled_requests = HashSet::default();
         for input in inputs {
             match &input {
@@ -147,17 +148,26 @@ impl<M: Machine> Runner<M> {
         self.io.held_outputs.iter().any(|(_, outputs)| !outputs.is_empty())
     }
 
+    /// Returns whether a sync would release an output or change [`Runner::next_timeout`].
+    pub fn awaits_sync_result(&self) -> bool {
+        self.has_held_output() || self.io.step_commit.is_some()
+    }
+
     /// Returns the commit whose sync releases every held output.
     pub fn awaited_commit(&self) -> Option<CommitNumber> {
         self.io.held_outputs.back().map(|(commit, _)| *commit)
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
-        if self.io.budget.has_deferred_job() {
-            // A later time than this step's, so that virtual time advances too.
-            return Some(self.io.now.monotonic + Duration::from_micros(1));
-        }
-        self.machine.next_timeout()
+        self.get_immediate_step_time().or_else(|| self.machine.next_timeout())
+    }
+
+    /// Returns a time if the next step is due, because of deferred work or a sync that it awaited.
+    pub fn get_immediate_step_time(&self) -> Option<Instant> {
+        let is_due = self.io.budget.has_deferred_job()
+            || self.io.step_commit.is_some_and(|commit| self.io.is_durable(commit));
+        // A later time than the last step's, so that virtual time advances too.
+        is_due.then(|| self.io.now.monotonic + Duration::from_micros(1))
     }
 
     /// Returns whether the machine has stopped and all its outputs are released.

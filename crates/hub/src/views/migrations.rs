@@ -1,0 +1,86 @@
+//! Converts the session logs of store formats 2 and 3, which only a view's primary and backup stored.
+//!
+//! The primary's has every confirmed report unless its disk was restored, so it becomes the only log with
+//! a position. The first view needs the positions of all members, and so starts with that log.
+
+use zoweave_protocol::session_log::SessionEntry;
+use zoweave_protocol::wire::feed::{LogState, Position};
+use zoweave_protocol::{AgentId, HubId, Timestamp, View};
+use zoweave_runtime::Table;
+use zoweave_runtime::store::{Account, AccountKind, Migration};
+
+use super::log::{CLAIMS, HEADERS, HEADS, Head, Header, build_account, measure_claims};
+use super::voter::VOTES;
+use crate::relay::Quotas;
+use crate::table_ids;
+
+/// The number of the view for which the log was installed, and whether its copy was incomplete.
+const OLD_TAGS: Table<HubId, (u64, bool)> = Table::new(table_ids::OLD_SESSION_LOG_TAGS);
+/// Each row ends with whether the entry lacks earlier reports.
+const OLD_HEADS: Table<(HubId, AgentId), (Head, bool)> = Table::new(table_ids::SESSION_LOG_HEADS);
+const OLD_MISSING_VIEWS: Table<HubId, Option<View>> = Table::new(table_ids::OLD_MISSING_VIEWS);
+const OLD_INSTALLED_LOGS: Table<(HubId, u64), Option<View>> =
+    Table::new(table_ids::OLD_INSTALLED_LOGS);
+const OLD_REMOVED_ENTRIES: Table<(HubId, AgentId), (u64, SessionEntry)> =
+    Table::new(table_ids::OLD_REMOVED_SESSION_ENTRIES);
+
+pub const ASSIGN_LOG_POSITIONS: Migration = Migration {
+    format_version: 4,
+    name: "assign_log_positions",
+    run_batch: |batch| {
+        batch.rewrite_rows(&OLD_TAGS, |store, home, (tag, is_copying)| {
+            let last_view = store.get(&VOTES, &home).and_then(|votes| votes.accepted);
+            let view = last_view.filter(|view| tag >= view.number && !is_copying);
+            let position = Position { tag: view.map_or(0, |view| view.number), index: 0 };
+            let (state, sole_holder) =
+                (LogState { position, is_dirty: true }, view.map(|view| view.primary));
+            store.put(&HEADERS, &home, &Header { state, is_restored: false, sole_holder });
+            store.delete(&OLD_TAGS, &home);
+            store.delete(&OLD_MISSING_VIEWS, &home);
+        })
+    },
+};
+
+pub const DELETE_PARTIAL_ENTRIES: Migration = Migration {
+    format_version: 4,
+    name: "delete_partial_session_entries",
+    run_batch: |batch| {
+        batch.rewrite_rows(&OLD_HEADS, |store, key @ (home, agent), (head, has_gap)| {
+            if !has_gap {
+                return store.put(&HEADS, &key, &head);
+            }
+            let range =
+                (home, agent, Timestamp(0), 0)..=(home, agent, Timestamp(u64::MAX), u64::MAX);
+            for (claim_key, row) in store.scan(&CLAIMS, range, usize::MAX) {
+                store.delete(&CLAIMS, &claim_key);
+                store.release_account(&build_account(home), measure_claims(&row.claims));
+            }
+            store.delete(&HEADS, &key);
+        })
+    },
+};
+
+pub const DELETE_INSTALLED_LOGS: Migration = Migration {
+    format_version: 4,
+    name: "delete_installed_logs",
+    run_batch: |batch| {
+        batch.rewrite_rows(&OLD_INSTALLED_LOGS, |store, key, _| {
+            store.delete(&OLD_INSTALLED_LOGS, &key)
+        })
+    },
+};
+
+pub const DELETE_REMOVED_ENTRIES: Migration = Migration {
+    format_version: 4,
+    name: "delete_removed_session_entries",
+    run_batch: |batch| {
+        batch.rewrite_rows(&OLD_REMOVED_ENTRIES, |store, key @ (home, _), (_, entry)| {
+            let account = Account::root()
+                .child(AccountKind("former logs"), &())
+                .child(AccountKind("group"), &home);
+            store
+                .release_account(&account, Quotas::GROUP_ROW_BYTES + measure_claims(&entry.claims));
+            store.delete(&OLD_REMOVED_ENTRIES, &key);
+        })
+    },
+};
