@@ -14,7 +14,6 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [34.7](34.7-restore-at-upgrade-fails-mail.md) A restore during the upgrade from 0.1 fails the waiting mail
 - [34.9](34.9-upgrade-waits-for-absent-hub.md) The upgrade from 0.2 stops all groups while one of six hubs is down
 - [38.1](38.1-slow-clock-delays-expiry.md) A node that starts with a slow clock reports an expiry late
-- [39.1](39.1-hub-restore-fails-crashed-nodes-mail.md) One hub's restore fails the waiting mail of a node that only crashed
 - [39.2](39.2-other-backup-breaks-order.md) A message from another backup arrives after later ones
 - [39.3](39.3-restore-loses-untransmitted-messages.md) A restore loses untransmitted messages and contacts without an alert
 - [39.4](39.4-emptied-node-lacks-frozen-agent.md) An emptied node does not regain a frozen agent after its hub's restore
@@ -326,6 +325,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [36.1](36.1-relay-drops-read-of-new-member.md) A primary drops the read of a member that it does not know yet
 - [37.1](37.1-crash-undoes-end-of-restore.md) A crash just after a recovery leaves an agent marked as restored
 - [38.2](38.2-deleted-a2a-marker-hides-later-ones.md) A deleted A2A marker hides the later generations
+- [39.1](39.1-hub-restore-fails-crashed-nodes-mail.md) One hub's restore fails the waiting mail of a node that only crashed
 - [40.2](40.2-restarted-node-signs-no-rotation.md) A restarted node signs no emergency rotation after an unsettled change
 - [41.1](41.1-checker-expects-erased-agent.md) The simulator expects an agent that no store has
 - [41.2](41.2-late-deadline-after-power-loss.md) A worker's task outlives its deadline after a power loss

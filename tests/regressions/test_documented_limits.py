@@ -26,7 +26,6 @@ def consume_until_final(sender, recipient, message):
     return wait_until(get_final_outcome, "the message has an outcome", 120)
 
 
-@pytest.mark.known_bug("39.1")
 def test_crash_of_a_node_and_its_view_hubs_fails_no_waiting_mail(cluster):
     sender, recipient, address = start_pair(cluster, 6)
     primary, backup_hub = cluster.get_view_hubs(cluster.hubs[0])
