@@ -282,13 +282,13 @@ impl Sessions {
                 let new_entry = (node_entry.filter(|_| needs_entry))
                     .map(|entry| SessionEntry { version: node.version, ..*entry });
                 self.require_confirmed_entry(context, views, pending, new_entry)?;
-                let has_round = !self.try_resume_session(context, witness, pending, presented);
-                if has_round {
+                // A resumed session continues as if its link had stayed open, so it needs no majority.
+                if !self.try_resume_session(context, witness, pending, presented) {
                     let (number, login) =
                         (views.get_serving_view(home)?.number, (&*pending, entry));
                     self.start_session(context, witness, number, login, presented, &registration);
+                    self.hold_attach(context, views, (home, agent));
                 }
-                self.hold_attach(context, views, (home, agent), has_round);
                 self.end_reservation(agent);
                 self.complete_attaches(context, views);
                 return Some(());

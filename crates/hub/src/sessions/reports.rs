@@ -109,10 +109,8 @@ impl Sessions {
         context: &Context,
         views: &mut Views,
         key @ (home, agent): (HubId, AgentId),
-        has_round: bool,
     ) {
-        if let Some(batch) = views.require_confirmed_read(context.io.now.monotonic, key, has_round)
-        {
+        if let Some(batch) = views.require_confirmed_read(context.io.now.monotonic, key, true) {
             let group = &mut self.groups[&home];
             group.unconfirmed_attaches.insert(agent, (batch, None));
             let index = group.batch_waiters.partition_point(|(awaited, _)| *awaited <= batch);
