@@ -176,14 +176,17 @@ impl Member {
         Some(self.primary.as_ref()?.unconfirmed_batches.back()?.batch)
     }
 
-    /// Returns when the oldest write began that enough followers store, but this hub's disk does not.
-    pub fn get_overtaken_write_time(&self, context: &Context) -> Option<Instant> {
+    /// Returns when the oldest write began that enough followers store, but this hub's disk does not, and
+    /// those followers.
+    pub fn find_overtaken_write(&self, context: &Context) -> Option<(Instant, Vec<HubId>)> {
         let leadership = self.leadership.as_ref()?;
         let write = (leadership.unsynced_writes.iter())
             .find(|write| !context.io.is_durable(write.commit))?;
-        let has_write = |index: &u64| *index >= write.log_index;
-        let follower_count = self.list_stored_indexes(leadership).filter(has_write).count();
-        (follower_count + 1 >= leadership.count_majority()).then_some(write.written_at)
+        let feeds =
+            self.subscribers.iter().filter(|feed| feed.stored_index >= Some(write.log_index));
+        let followers = Vec::from_iter(feeds.map(|feed| feed.peer));
+        (followers.len() + 1 >= leadership.count_majority())
+            .then_some((write.written_at, followers))
     }
 
     /// Lists the other members that do not store this primary's batches.

@@ -204,21 +204,25 @@ impl Member {
     /// A primary that stops, whose disk is full or stalled, or whose clock is wrong, resigns. It serves
     /// until it is deposed.
     fn update_handover(&mut self, context: &mut Context) {
-        let Some(backup) = self.primary.as_ref().map(|primary| primary.view.backup) else {
+        if self.primary.is_none() {
             return self.roles.handover = Handover::Unneeded;
-        };
-        // Followers whose syncs are outstanding too may share the slow disk.
-        let stalled_since = self.get_overtaken_write_time(context).filter(|&time| {
-            self.wakeup
-                .poll_deadline(context, time + self.detector.compute_timeout(context, backup))
+        }
+        // Followers whose syncs are outstanding too, or were slow, may share the slow disk.
+        let stall = self.find_overtaken_write(context).filter(|(time, followers)| {
+            let timeouts = followers.iter().map(|&hub| self.detector.compute_timeout(context, hub));
+            timeouts
+                .min()
+                .is_some_and(|timeout| self.wakeup.poll_deadline(context, *time + timeout))
         });
-        if !self.roles.is_stopping && stalled_since.is_none() && self.can_be_primary(context) {
+        if !self.roles.is_stopping && stall.is_none() && self.can_be_primary(context) {
             self.roles.handover = Handover::Unneeded;
         } else if self.roles.handover == Handover::Unneeded && self.group.cosigners.len() > 1 {
             self.roles.handover = Handover::Requested;
             self.broadcast_request(context, Purpose::Resignation, ViewRequest::Resign);
-            if let Some(time) = stalled_since {
-                self.detector.record_delay(context, backup, time);
+            if let Some((time, followers)) = stall {
+                followers
+                    .into_iter()
+                    .for_each(|hub| self.detector.record_delay(context, hub, time));
             }
         }
     }
