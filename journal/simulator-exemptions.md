@@ -39,7 +39,7 @@ in how many seeds each did. Narrowing them failed none of seeds 0 to 1,999.
 | Any expired update without a logged answer | Unchanged | `UnloggedExpiryOfUpdate` |
 | Pins are lost in a restore; a revoked key that was claimed before | Unchanged: P2 allows both. | |
 | `sender_restored` after any restart and an incomplete import | Only after a crash and a recovery, for a message that was neither transmitted nor created with `retry`. The history does not show whether a repeated call was the first to be stored. | `PossiblyLostCancellation` |
-| A lost entry after any hub of the view left the group | That hub must also have been stopped or paused, or had a faulty path to another hub, since the view's proposal. | `EntryAtUnreachableFormerMember` |
+| A lost entry after any hub of the view left the group | That hub must also have been stopped or paused, or had a faulty path to another hub, since the entry's last confirmation. With the rolled-back members it must make a majority. | `EntryAtUnreachableFormerMember` |
 | Lost claims and `unconfirmed` alerts of a cloned agent; a fork after a lost rotation; a peer that the history lacks | Unchanged | `ClonedAgent`, `ForkAfterLostKeyEvent`, `UnidentifiedPeer` |
 
 The last three rows came later, and failed none of those seeds or of the first 420 of the scenarios. `PossiblyLostCancellation` applied in 7,

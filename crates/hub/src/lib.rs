@@ -36,7 +36,9 @@ pub use machine::Hub;
 pub use migrations::MIGRATIONS;
 pub use sessions::SessionLimits;
 pub use store_owner::read_store_owner;
-pub use views::{ViewStatus, read_rollback_counter};
+pub use views::{
+    StoredHead, ViewStatus, read_log_claims, read_log_heads, read_log_states, read_rollback_counter,
+};
 pub use witness::{GroupStatus, WitnessStatus, has_stored_registration};
 
 use context::Context;

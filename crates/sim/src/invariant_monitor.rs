@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use zoweave_protocol::session_log::{LoggedClaim, SessionEntry};
+use zoweave_protocol::wire::feed::FeedReply;
 use zoweave_protocol::wire::group::{AgentUpdate, GroupBody, GroupReply, GroupRequest};
 use zoweave_protocol::wire::session::{Intent, LoginReply, Verdict};
 use zoweave_protocol::wire::view::{ViewBody, ViewReply, ViewRequest};
@@ -12,7 +13,7 @@ use zoweave_runtime::LinkId;
 
 #[derive(Debug, Clone)]
 pub enum HubFact {
-    /// As a backup.
+    /// Through a feed.
     ClaimsReceived(Vec<LoggedClaim>),
     /// To a node that has recovered.
     EntrySent {
@@ -42,9 +43,10 @@ pub enum HubFact {
     /// The hub received the votes of a current member.
     VotesRead {
         home: HubId,
-        accepted_number: u64,
+        promised_number: u64,
     },
-    ViewAccepted {
+    /// The hub granted a `Promise`.
+    VoteGranted {
         home: HubId,
         view_number: u64,
     },
@@ -96,8 +98,8 @@ impl InvariantMonitor {
                 body: ViewBody::Reply(ViewReply::State(ref state)),
                 ..
             }) if state.is_current => {
-                let accepted_number = state.votes.accepted.map_or(0, |view| view.number);
-                return Some(HubFact::VotesRead { home, accepted_number });
+                let promised_number = state.votes.promised_number;
+                return Some(HubFact::VotesRead { home, promised_number });
             }
             Frame::View(ViewFrame {
                 home,
@@ -106,20 +108,18 @@ impl InvariantMonitor {
                 ..
             }) => {
                 let key = (link, RequestKey::Vote(home, request_id));
-                match *request {
-                    ViewRequest::Promise { number, .. } => {
-                        _ = self.pending_promises.insert(key, number)
-                    }
-                    ViewRequest::Accept(view) => {
-                        self.pending_facts
-                            .insert(key, HubFact::ViewAccepted { home, view_number: view.number });
-                    }
-                    ViewRequest::StoreReports { ref reports, .. } => {
-                        let claims = reports.iter().flat_map(|report| &report.entry.claims);
-                        return Some(HubFact::ClaimsReceived(claims.copied().collect()));
-                    }
-                    _ => {}
+                if let ViewRequest::Promise { number } | ViewRequest::ReadPosition { number } =
+                    *request
+                {
+                    self.pending_promises.insert(key, number);
                 }
+                if let ViewRequest::Promise { number: view_number } = *request {
+                    self.pending_facts.insert(key, HubFact::VoteGranted { home, view_number });
+                }
+            }
+            Frame::View(ViewFrame { body: ViewBody::FeedReply(ref reply), .. }) => {
+                let claims = list_claims(reply);
+                return (!claims.is_empty()).then_some(HubFact::ClaimsReceived(claims));
             }
             _ => {}
         }
@@ -173,6 +173,17 @@ impl InvariantMonitor {
             _ => Vec::new(),
         }
     }
+}
+
+fn list_claims(reply: &FeedReply) -> Vec<LoggedClaim> {
+    let entries: Vec<&SessionEntry> = match reply {
+        FeedReply::Batches { batches, .. } => {
+            batches.iter().flat_map(|batch| &batch.reports).map(|report| &report.entry).collect()
+        }
+        FeedReply::Entries(entries) => entries.iter().flatten().collect(),
+        _ => Vec::new(),
+    };
+    entries.iter().flat_map(|entry| &entry.claims).copied().collect()
 }
 
 fn list_epochs(body: &GroupBody) -> Option<Vec<(AgentId, Epoch)>> {

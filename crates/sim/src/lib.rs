@@ -7,6 +7,7 @@
 mod application;
 pub mod checker;
 mod disk;
+mod disk_monitor;
 pub mod history;
 mod invariant_monitor;
 mod log_monitor;
@@ -21,6 +22,7 @@ mod world;
 
 pub use application::{ConsumerMode, MessageRequest};
 pub use disk::{Disk, FreeSpace};
+pub use disk_monitor::{EntryChange, LogChange};
 pub use history::{MessageIndex, Observation, OperatorAction};
 pub use invariant_monitor::HubFact;
 pub use log_monitor::LogFact;

@@ -1,12 +1,15 @@
 //! Reads the frames of view changes and of the session log, for the checker's model of the log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use zoweave_protocol::session_log::SessionReport;
+use zoweave_protocol::wire::feed::{FeedReply, FeedRequest};
 use zoweave_protocol::wire::session::{LoginReply, Verdict};
 use zoweave_protocol::wire::view::{ViewBody, ViewReply, ViewRequest};
 use zoweave_protocol::wire::{SessionFrame, ViewFrame};
 use zoweave_protocol::{AgentId, Frame, HubId, StateVersion, Timestamp, View};
+
+use crate::LogChange;
 
 /// What a hub did, or found, that decides whether a limit of the session log applies.
 #[derive(Debug, Clone)]
@@ -33,11 +36,21 @@ pub enum LogFact {
     ForgedCounterReceived {
         home: HubId,
     },
+    /// The hub announced that the view has started.
     ViewInstalled {
         home: HubId,
         view: View,
     },
-    /// Both hubs of the hub's view have the agent's entry, at `version` or later.
+    /// The hub told a primary that it has installed the log, for the first time in that feed.
+    InstallAcknowledged {
+        home: HubId,
+    },
+    /// A sync changed a log on the hub's disk, or a restore did.
+    LogStored {
+        change: LogChange,
+        is_restored: bool,
+    },
+    /// The hub confirmed that a majority has the agent's entry, at `version` or later.
     EntryStored {
         agent: AgentId,
         version: StateVersion,
@@ -54,6 +67,8 @@ pub(crate) struct LogMonitor {
     confirmed_versions: BTreeMap<AgentId, StateVersion>,
     /// The counters that each hub has received, by group and request id.
     received_counters: BTreeMap<(usize, HubId, u64), u64>,
+    /// The feeds that each hub has opened and not yet installed, by group and request id.
+    installing_feeds: BTreeSet<(usize, HubId, u64)>,
 }
 
 impl LogMonitor {
@@ -114,8 +129,16 @@ impl LogMonitor {
     fn inspect_view_frame(&mut self, hub: usize, frame: &ViewFrame) -> Option<LogFact> {
         let home = frame.home;
         match frame.body {
-            ViewBody::Request(ViewRequest::InstallLog { view, .. }) => {
-                Some(LogFact::ViewProposed { home, view })
+            ViewBody::FeedReply(FeedReply::Start(ref start)) => {
+                Some(LogFact::ViewProposed { home, view: start.view? })
+            }
+            ViewBody::FeedRequest(FeedRequest::Open { .. }) => {
+                self.installing_feeds.insert((hub, home, frame.request_id));
+                None
+            }
+            ViewBody::FeedRequest(FeedRequest::Acknowledge { is_installed: true, .. }) => {
+                let is_first = self.installing_feeds.remove(&(hub, home, frame.request_id));
+                is_first.then_some(LogFact::InstallAcknowledged { home })
             }
             ViewBody::Request(ViewRequest::Announce(view)) => {
                 Some(LogFact::ViewInstalled { home, view })

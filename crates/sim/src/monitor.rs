@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use zoweave_protocol::wire::feed::FeedReply;
 use zoweave_protocol::wire::group::{GroupBody, GroupReply, GroupRequest};
 use zoweave_protocol::wire::lookup::AnswerStatus;
 use zoweave_protocol::wire::session::{Intent, Login, LoginReply, Verdict};
@@ -186,7 +187,10 @@ fn classify_frame(frame: &Frame) -> Option<Activity> {
         }
         Frame::View(ViewFrame { body: ViewBody::Request(request), .. }) => match request {
             ViewRequest::ReadState | ViewRequest::StoreCounter(_) => return None,
-            ViewRequest::StoreReports { .. } => Activity::Replication,
+            _ => Activity::ViewChange,
+        },
+        Frame::View(ViewFrame { body: ViewBody::FeedReply(reply), .. }) => match reply {
+            FeedReply::Batches { .. } => Activity::Replication,
             _ => Activity::ViewChange,
         },
         Frame::Broadcast(_) => Activity::Broadcast,

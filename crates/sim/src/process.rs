@@ -241,7 +241,7 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Process<M> {
         self.next_event_time = None;
         self.replies.extend(run.open_requests.iter().map(|&request| (request, None)));
         self.hardware.disk.close_store(kind, &mut world.rng);
-        self.hardware.record_disk_state(world);
+        self.hardware.record_disk_state(world, self.host);
         let has_power = kind != StopKind::PowerLoss;
         let arrival = has_power.then(|| world.draw_deadline(|timing| &timing.link_latency));
         world.network.close_all_links(self.host, arrival);
@@ -347,7 +347,7 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Control for Process<M> {
         let Some(run) = &mut self.run else { return };
         if let Some((_, batch_count)) = run.sync.take_if(|(time, _)| *time <= world.now) {
             if let Some(commit) = self.hardware.disk.finish_sync(batch_count) {
-                self.hardware.record_disk_state(world);
+                self.hardware.record_disk_state(world, self.host);
                 let outputs = run.runner.mark_durable(commit);
                 if run.runner.get_immediate_step_time().is_some() {
                     run.request_step(world);
@@ -386,7 +386,8 @@ impl Hardware {
         Backup { snapshot: self.disk.take_snapshot(), taken_at: world.now, history_length }
     }
 
-    fn record_disk_state(&mut self, world: &World) {
+    fn record_disk_state(&mut self, world: &mut World, host: Host) {
+        world.record_durable_logs(host, &self.disk.take_snapshot(), false);
         let backup = self.take_backup(world);
         if let Some(disk_states) = &mut self.disk_states {
             disk_states.push(backup);

@@ -12,9 +12,12 @@ use zoweave_runtime::LinkId;
 use zoweave_runtime::machine::Transit;
 use zoweave_runtime::machine::Workers;
 use zoweave_runtime::scheduling::Cost;
+use zoweave_runtime::store::Snapshot;
 
+use crate::disk_monitor::DiskMonitor;
 use crate::history::{History, Observation};
 use crate::invariant_monitor::InvariantMonitor;
+use crate::log_monitor::LogFact;
 use crate::monitor::FrameMonitor;
 use crate::network::Network;
 
@@ -73,6 +76,7 @@ pub(crate) struct World {
     pub network: Network,
     pub monitor: FrameMonitor,
     invariant_monitors: BTreeMap<usize, InvariantMonitor>,
+    disk_monitors: BTreeMap<usize, DiskMonitor>,
     pub history: History,
     pub is_tracing: bool,
 }
@@ -86,6 +90,7 @@ impl World {
             network: Network::new(hub_keys),
             monitor: FrameMonitor::default(),
             invariant_monitors: BTreeMap::new(),
+            disk_monitors: BTreeMap::new(),
             history: History::default(),
             is_tracing: std::env::var_os("ZOWEAVE_SIM_TRACE").is_some(),
         }
@@ -144,6 +149,15 @@ impl World {
             self.invariant_monitors.entry(hub).or_default().inspect_received_frame(link, frame)
         {
             self.record_observation(Observation::Hub { hub, fact });
+        }
+    }
+
+    pub fn record_durable_logs(&mut self, host: Host, snapshot: &Snapshot, is_restored: bool) {
+        let Host::Hub(hub) = host else { return };
+        let monitor = self.disk_monitors.entry(hub).or_default();
+        for change in monitor.inspect_store(&snapshot.open_store(), is_restored) {
+            let fact = LogFact::LogStored { change, is_restored };
+            self.record_observation(Observation::Log { hub, fact });
         }
     }
 

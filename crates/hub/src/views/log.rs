@@ -19,6 +19,7 @@ use zoweave_runtime::store::{Account, AccountKind};
 use zoweave_runtime::{Io, Store, Table};
 
 use super::recent_batches::RecentBatches;
+use super::stored_logs::StoredHead;
 use crate::relay::Quotas;
 use crate::{Context, Reply, table_ids};
 
@@ -56,6 +57,12 @@ pub(super) struct Head {
     earliest_expiry: Timestamp,
 }
 
+impl Head {
+    pub fn describe(&self) -> StoredHead {
+        StoredHead { summary: self.summary, horizon: self.horizon, claim_count: self.claim_count }
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct ClaimRow {
     pub claims: Vec<LoggedClaim>,
@@ -79,11 +86,6 @@ pub(super) struct SessionLog {
     fingerprints: [u128; 256],
     next_scan_time: Instant,
     scan_cursor: AgentId,
-}
-
-/// Lists the home hub of each session log in a hub's store.
-pub(super) fn list_stored_logs(store: &Store) -> Vec<HubId> {
-    store.scan(&HEADERS, .., usize::MAX).into_iter().map(|(home, _)| home).collect()
 }
 
 pub(super) fn summarize_entry(entry: &SessionEntry) -> SessionSummary {

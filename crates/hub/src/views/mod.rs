@@ -32,6 +32,7 @@ mod replication;
 mod requests;
 mod roles;
 mod rollback_guard;
+mod stored_logs;
 mod subscribers;
 mod voter;
 
@@ -44,12 +45,12 @@ use zoweave_protocol::wire::view::{RollbackCounter, ViewBody, ViewFrame};
 use zoweave_protocol::{AgentId, Group, HubId, Instant, View};
 use zoweave_runtime::LinkId;
 
-use self::log::list_stored_logs;
 use self::member::Member;
 pub use self::replication::BatchIndex;
 use self::requests::InboundRequest;
 use self::rollback_guard::RollbackGuard;
 pub use self::rollback_guard::read_rollback_counter;
+pub use self::stored_logs::{StoredHead, read_log_claims, read_log_heads, read_log_states};
 use crate::links::LinkRole;
 use crate::witness::Witness;
 use crate::{Context, Event};
@@ -284,7 +285,7 @@ impl Views {
         let is_involved =
             |group: &&Group| group.contains(hub) || group.previous_cosigners.contains(&hub);
         let joined = federation.groups().filter(is_involved).map(|group| group.home);
-        let stored = list_stored_logs(&context.io.store);
+        let stored = read_log_states(&context.io.store).into_iter().map(|(home, _)| home);
         for home in [hub].into_iter().chain(joined).chain(stored) {
             // A removed hub's group has no cosigners, so it reaches no quorum.
             let group = federation.get_group(home).cloned().unwrap_or(Group {

@@ -5,11 +5,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use zoweave_protocol::session_log::{LoggedClaim, SessionEntry};
-use zoweave_protocol::{AgentId, Epoch, Failure, FailureReason};
+use zoweave_protocol::{AgentId, Epoch, Failure, FailureReason, HubId, Timestamp};
 
+use super::log_model::has_majority;
 use super::{Check, Exemption, Model, ensure};
 use crate::history::Record;
-use crate::{HubFact, MessageIndex, MessageRequest, Observation};
+use crate::{HubFact, LogFact, MessageIndex, MessageRequest, Observation};
 
 /// Only a recipient decides this, except for the untransmitted update of a task that has expired.
 const EXPIRED_UNPROCESSED: Failure =
@@ -17,7 +18,14 @@ const EXPIRED_UNPROCESSED: Failure =
 
 #[derive(Default)]
 pub(super) struct ClaimInvariants {
-    backed_up_digests: BTreeSet<[u8; 16]>,
+    /// The claims that a primary has sent to another member.
+    replicated_digests: BTreeSet<[u8; 16]>,
+    /// The hubs whose disks have had each claim, by group.
+    holders: BTreeMap<([u8; 16], HubId), BTreeSet<HubId>>,
+    /// The agent and the first expiry of each reported claim.
+    reported_claims: BTreeMap<[u8; 16], (AgentId, Timestamp)>,
+    /// The highest horizon that each hub has stored, by group and agent.
+    horizons: BTreeMap<(HubId, HubId, AgentId), Timestamp>,
     /// Each with the history index of its grant.
     mail_fences: BTreeMap<AgentId, BTreeMap<Epoch, (u32, usize)>>,
     handler_runs: BTreeMap<AgentId, Vec<HandlerRun>>,
@@ -34,14 +42,33 @@ impl Check<'_> for ClaimInvariants {
     fn check_record(&mut self, model: &Model, record: &Record) -> Result<(), String> {
         match record.observation {
             Observation::Hub { fact: HubFact::ClaimsReceived(ref claims), .. } => {
-                self.backed_up_digests.extend(claims.iter().map(|claim| claim.digest));
+                self.replicated_digests.extend(claims.iter().map(|claim| claim.digest));
+            }
+            Observation::Log { fact: LogFact::ReportsReceived(ref reports), .. } => {
+                for report in reports {
+                    for claim in &report.entry.claims {
+                        self.reported_claims
+                            .entry(claim.digest)
+                            .or_insert((report.agent, claim.expires_at));
+                    }
+                }
+            }
+            Observation::Log { hub, fact: LogFact::LogStored { ref change, .. } } => {
+                let (hub, home) = (model.get_hub_id(hub), change.home);
+                for entry in &change.entries {
+                    let horizon = self.horizons.entry((hub, home, entry.agent)).or_default();
+                    *horizon = entry.head.unwrap_or_default().horizon.max(*horizon);
+                    for &digest in &entry.added_digests {
+                        self.holders.entry((digest, home)).or_default().insert(hub);
+                    }
+                }
             }
             Observation::HandlerStarted { node, message: Some(message), ref received, .. } => {
                 let digest =
                     LoggedClaim::compute_digest(&received.agent, received.sender, received.id);
                 ensure!(
-                    self.backed_up_digests.contains(&digest),
-                    "{message:?} reached a handler before a backup had its claim"
+                    self.is_stored_by_majority(model, digest),
+                    "{message:?} reached a handler before a majority stored its claim"
                 );
                 let Some(agent) = model.find_agent(node, &received.agent) else { return Ok(()) };
                 self.handler_runs.entry(agent).or_default().push(HandlerRun {
@@ -58,12 +85,12 @@ impl Check<'_> for ClaimInvariants {
                     model.compute_claim_digest(recipient, (message.sender.id, outcome.id))
                 });
                 ensure!(
-                    digest.is_none_or(|digest| self.backed_up_digests.contains(&digest))
+                    digest.is_none_or(|digest| self.is_stored_by_majority(model, digest))
                         || model.apply_exemption(
                             Exemption::UnloggedExpiryOfUpdate,
                             matches!(message.request, MessageRequest::UpdateTask(..))
                         ),
-                    "{index:?} was answered as unprocessed before a backup had that answer"
+                    "{index:?} was answered as unprocessed before a majority stored that answer"
                 );
             }
             Observation::Hub {
@@ -114,6 +141,21 @@ impl Check<'_> for ClaimInvariants {
             _ => {}
         }
         Ok(())
+    }
+}
+
+impl ClaimInvariants {
+    /// A member that is over a limit stores a claim by raising the entry's horizon.
+    fn is_stored_by_majority(&self, model: &Model, digest: [u8; 16]) -> bool {
+        let Some(&(agent, expires_at)) = self.reported_claims.get(&digest) else { return false };
+        let is_holder = |hub, home| {
+            self.holders.get(&(digest, home)).is_some_and(|hubs| hubs.contains(&hub))
+                || self.horizons.get(&(hub, home, agent)) >= Some(&expires_at)
+        };
+        self.replicated_digests.contains(&digest)
+            && model
+                .list_groups()
+                .any(|group| has_majority(group, |hub| is_holder(hub, group.home)))
     }
 }
 

@@ -11,10 +11,8 @@ use crate::LogFact;
 pub(super) struct LogModel {
     groups: BTreeMap<HubId, GroupLog>,
     hubs: BTreeMap<HubId, HubDisk>,
-    /// For each agent and group, when the last view was proposed in which both hubs had the entry.
-    stored_entries: BTreeMap<(AgentId, HubId), usize>,
-    /// Each agent's latest `EntryStored`.
-    confirmation_indexes: BTreeMap<AgentId, usize>,
+    /// Each agent's latest confirmation in each group.
+    stored_entries: BTreeMap<(AgentId, HubId), Confirmation>,
     /// Each agent's latest `ReportsReceived`.
     report_indexes: BTreeMap<AgentId, usize>,
     /// The version of each agent's last report, until an `EntryStored` covers it.
@@ -24,14 +22,23 @@ pub(super) struct LogModel {
     /// For each agent, the stated limit that explains its latest verdict `Unconfirmed`.
     explained_losses: BTreeMap<AgentId, Option<EntryLossCause>>,
     claim_digests: BTreeSet<[u8; 16]>,
+    /// The tag on each hub's disk, by group.
+    stored_tags: BTreeMap<(HubId, HubId), u64>,
     /// The paths between hubs that have a fault. A stopped or paused hub is paired with itself.
     outages: BTreeSet<[HubId; 2]>,
 }
 
+#[derive(Clone, Copy)]
+struct Confirmation {
+    index: usize,
+    view: View,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum EntryLossCause {
+    /// A majority was rolled back and not yet trusted again.
     Restore,
-    /// A hub that has left the group was unreachable, and the group does not wait for it.
+    /// The same, if an unreachable hub that has left the group counts as rolled back.
     UnreachableFormerMember,
 }
 
@@ -41,23 +48,68 @@ struct GroupLog {
     proposals: BTreeMap<View, usize>,
     /// Each view's first announcement.
     installations: BTreeMap<View, usize>,
-    /// The proposals of the views whose acceptance overlapping restores of a majority undid.
-    lost_proposals: BTreeSet<usize>,
-    /// When each hub last left the group.
-    departure_indexes: BTreeMap<HubId, usize>,
+    /// The views whose start overlapping restores of a majority undid.
+    lost_views: BTreeSet<View>,
+    /// Oldest first.
+    versions: Vec<Group>,
+    rollbacks: Vec<Rollback>,
+}
+
+/// Lasts from a member's restore until it has installed a view.
+struct Rollback {
+    hub: HubId,
+    indexes: Range<usize>,
+    /// The `history_length` of the backup.
+    backup_index: usize,
+}
+
+impl GroupLog {
+    fn end_rollbacks(&mut self, hub: HubId, index: usize) {
+        for rollback in self.rollbacks.iter_mut().filter(|rollback| rollback.hub == hub) {
+            rollback.indexes.end = rollback.indexes.end.min(index);
+        }
+    }
+
+    /// Whether, at one moment after `stored`, the selected rollbacks and the members that `is_absent`
+    /// were a majority of the group's version at that confirmation, or of a later one.
+    fn has_majority_rollback(
+        &self,
+        stored: Option<Confirmation>,
+        is_selected: impl Fn(&Rollback) -> bool,
+        is_absent: impl Fn(HubId) -> bool,
+    ) -> bool {
+        let (since, version) =
+            stored.map_or((0, 0), |stored| (stored.index, stored.view.group_version));
+        let rollbacks =
+            Vec::from_iter(self.rollbacks.iter().filter(|rollback| is_selected(rollback)));
+        let mut moments =
+            rollbacks.iter().map(|rollback| rollback.indexes.start.max(since)).chain([since]);
+        moments.any(|moment| {
+            let is_lost = |hub| {
+                is_absent(hub)
+                    || rollbacks
+                        .iter()
+                        .any(|rollback| rollback.hub == hub && rollback.indexes.contains(&moment))
+            };
+            self.versions
+                .iter()
+                .any(|group| group.version >= version && has_majority(group, is_lost))
+        })
+    }
+}
+
+pub(super) fn has_majority(group: &Group, is_selected: impl Fn(HubId) -> bool) -> bool {
+    2 * group.members().filter(|&hub| is_selected(hub)).count() > group.members().count()
 }
 
 #[derive(Default)]
 struct HubDisk {
-    start_index: usize,
     /// When an outage of the hub, or of one of its paths, last began or ended.
     outage_index: usize,
     /// The highest counter that each cosigner has shown, unless restores of a majority lost it.
     stored_counters: BTreeMap<HubId, u64>,
     /// The `history_length` of the restored backup, until the hub opens it.
     restored_backup_index: Option<usize>,
-    /// The latest restore, or its detection.
-    invalid_index: usize,
     /// When restores of a majority, or a dishonest member, last hid a replicated counter.
     counter_loss_index: usize,
     /// The moments that the latest restore undid.
@@ -87,16 +139,24 @@ impl HubDisk {
 }
 
 impl LogModel {
-    pub fn apply_restore(&mut self, hub: HubId, index: usize, backup_index: usize) {
-        let disk = self.hubs.entry(hub).or_default();
-        (disk.restored_backup_index, disk.invalid_index) = (Some(backup_index), index);
-        (disk.undone_indexes, disk.undetected_restore) = (backup_index..index, None);
+    pub fn new(federation: &Federation) -> Self {
+        let mut model = Self::default();
+        model.apply_federation(federation);
+        model
     }
 
-    /// A hub can find its lost counter only at a later start, and then discards its logs.
-    pub fn apply_restore_alert(&mut self, hub: HubId, index: usize) {
+    pub fn apply_restore(&mut self, hub: HubId, index: usize, backup_index: usize) {
         let disk = self.hubs.entry(hub).or_default();
-        (disk.invalid_index, disk.undetected_restore) = (index, None);
+        disk.restored_backup_index = Some(backup_index);
+        (disk.undone_indexes, disk.undetected_restore) = (backup_index..index, None);
+        for log in self.groups.values_mut() {
+            log.end_rollbacks(hub, index);
+            log.rollbacks.push(Rollback { hub, indexes: index..usize::MAX, backup_index });
+        }
+    }
+
+    pub fn apply_restore_alert(&mut self, hub: HubId) {
+        self.hubs.entry(hub).or_default().undetected_restore = None;
     }
 
     pub fn apply_outage(&mut self, hubs: [HubId; 2], is_active: bool, index: usize) {
@@ -104,12 +164,12 @@ impl LogModel {
         hubs.into_iter().for_each(|hub| self.hubs.entry(hub).or_default().outage_index = index);
     }
 
-    pub fn apply_federation(&mut self, old: &Federation, new: &Federation, index: usize) {
-        for group in old.groups() {
-            let has_left =
-                |&hub: &HubId| new.get_group(group.home).is_none_or(|new| !new.contains(hub));
-            let departures = group.members().filter(has_left).map(|hub| (hub, index));
-            self.groups.entry(group.home).or_default().departure_indexes.extend(departures);
+    pub fn apply_federation(&mut self, federation: &Federation) {
+        for group in federation.groups() {
+            let versions = &mut self.groups.entry(group.home).or_default().versions;
+            if versions.last().is_none_or(|last| last.version != group.version) {
+                versions.push(group.clone());
+            }
         }
     }
 
@@ -127,7 +187,7 @@ impl LogModel {
         for (view, index) in &log.installations {
             let has_lost_view = |hub: &&HubId| self.hubs[*hub].undone_indexes.contains(index);
             if is_majority(hubs.iter().filter(has_lost_view).count()) {
-                log.lost_proposals.extend(log.proposals.get(view));
+                log.lost_views.insert(*view);
             }
         }
     }
@@ -143,7 +203,6 @@ impl LogModel {
         match *fact {
             LogFact::DiskOpened { counter } => {
                 let disk = self.hubs.entry(hub).or_default();
-                disk.start_index = index;
                 if let Some(backup_index) = disk.restored_backup_index.take() {
                     disk.undetected_restore =
                         Some((counter, HiddenRestore { start_index: index, backup_index }));
@@ -170,7 +229,27 @@ impl LogModel {
                 }
             }
             LogFact::ViewProposed { home, view } => {
-                self.groups.entry(home).or_default().proposals.entry(view).or_insert(index);
+                let log = self.groups.entry(home).or_default();
+                log.proposals.entry(view).or_insert(index);
+                if self.stored_tags.get(&(hub, home)) == Some(&view.number) {
+                    log.end_rollbacks(hub, index);
+                }
+            }
+            LogFact::InstallAcknowledged { home } => {
+                self.groups.entry(home).or_default().end_rollbacks(hub, index);
+            }
+            LogFact::LogStored { ref change, is_restored } => {
+                let (log, tag) =
+                    (self.groups.entry(change.home).or_default(), change.state.position.tag);
+                let is_new_tag = self.stored_tags.insert((hub, change.home), tag) != Some(tag);
+                let is_own_view = |view: &View| (view.number, view.primary) == (tag, hub);
+                if is_new_tag
+                    && !is_restored
+                    && !change.state.is_dirty
+                    && log.proposals.keys().any(is_own_view)
+                {
+                    log.end_rollbacks(hub, index);
+                }
             }
             LogFact::EntryMissing { agent } => {
                 let homes = (self.groups.keys().copied())
@@ -185,15 +264,15 @@ impl LogModel {
                 group.installations.entry(view).or_insert(index);
             }
             LogFact::EntryStored { agent, version } => {
-                self.confirmation_indexes.insert(agent, index);
                 if self.unconfirmed_versions.get(&agent) <= Some(&version) {
                     self.unconfirmed_versions.remove(&agent);
                 }
                 if let Some(home) = find_home(agent)
-                    && let Some((_, &proposal_index)) =
-                        self.groups[&home].proposals.iter().rfind(|(view, _)| view.primary == hub)
+                    && let Some((&view, _)) = (self.groups[&home].proposals.iter())
+                        .filter(|(view, _)| view.primary == hub)
+                        .max_by_key(|(_, index)| **index)
                 {
-                    self.stored_entries.insert((agent, home), proposal_index);
+                    self.stored_entries.insert((agent, home), Confirmation { index, view });
                 }
             }
             LogFact::IncompleteEntrySent { agent } => {
@@ -209,44 +288,55 @@ impl LogModel {
         }
     }
 
-    /// Returns why a hub with the agent's entry may not have supplied it. Crashes and absences of
-    /// members never lose an entry.
+    /// Returns why the group may have lost the agent's entry. Crashes and absences of members, and the
+    /// rollback of any minority, never lose one.
     fn find_loss_cause(&self, agent: AgentId, home: HubId) -> Option<EntryLossCause> {
-        let since = self.stored_entries.get(&(agent, home)).copied().unwrap_or(0);
-        let causes = self.list_view_hubs(home, since).flatten().filter_map(|hub| {
-            if self.hubs[&hub].invalid_index > since {
-                return Some(EntryLossCause::Restore);
-            }
-            let has_outage = self.hubs[&hub].outage_index > since
-                || self.outages.iter().any(|hubs| hubs.contains(&hub));
-            (has_outage && self.groups[&home].departure_indexes.get(&hub) > Some(&since))
-                .then_some(EntryLossCause::UnreachableFormerMember)
-        });
-        causes.min()
+        let (log, stored) =
+            (self.groups.get(&home)?, self.stored_entries.get(&(agent, home)).copied());
+        let is_unreachable_former_member = |hub| {
+            let outage_index = self.hubs.get(&hub).map(|disk| disk.outage_index);
+            log.versions.last().is_some_and(|group| !group.contains(hub))
+                && (outage_index > stored.map(|stored| stored.index)
+                    || self.outages.iter().any(|hubs| hubs.contains(&hub)))
+        };
+        if log.has_majority_rollback(stored, |_| true, |_| false) {
+            return Some(EntryLossCause::Restore);
+        }
+        log.has_majority_rollback(stored, |_| true, is_unreachable_former_member)
+            .then_some(EntryLossCause::UnreachableFormerMember)
     }
 
-    /// Whether both hubs of a view have returned to disks that may lack the agent's last report while
-    /// the primary's group has lost its counter, or a majority has lost the view that stored it.
+    /// Whether a majority has returned to disks that may lack the agent's last report, with a primary whose
+    /// group has lost its counter, or a majority has lost the view that stored that report.
     pub fn has_hidden_rollback(&self, agent: AgentId, home: HubId) -> bool {
-        let since = self.stored_entries.get(&(agent, home)).copied().unwrap_or(0);
-        let may_lose_report = |restore: &HiddenRestore| {
-            restore.start_index > since
-                && (self.unconfirmed_versions.contains_key(&agent)
-                    || self
-                        .confirmation_indexes
-                        .get(&agent)
-                        .is_none_or(|&index| restore.backup_index <= index))
+        let Some(log) = self.groups.get(&home) else { return false };
+        let stored = self.stored_entries.get(&(agent, home)).copied();
+        let since = stored.map_or(0, |stored| log.proposals[&stored.view]);
+        let may_lack_report = |backup_index| {
+            self.unconfirmed_versions.contains_key(&agent)
+                || stored.is_none_or(|stored| backup_index <= stored.index)
         };
-        self.list_view_hubs(home, since).any(|hubs @ [primary, _]| {
-            self.hubs[&primary].counter_loss_index > since
-                && hubs.iter().all(|hub| self.hubs[hub].hidden_restores.iter().any(may_lose_report))
-        }) || self.has_lost_view(agent, home)
+        let has_hidden_restore = |disk: &HubDisk| {
+            let mut restores = disk.hidden_restores.iter();
+            disk.counter_loss_index > since
+                && restores.any(|restore| {
+                    restore.start_index > since && may_lack_report(restore.backup_index)
+                })
+        };
+        let mut views = log.proposals.iter().filter(|(_, index)| **index >= since);
+        (views.any(|(view, _)| has_hidden_restore(&self.hubs[&view.primary]))
+            && log.has_majority_rollback(
+                stored,
+                |rollback| may_lack_report(rollback.backup_index),
+                |_| false,
+            ))
+            || self.has_lost_view(agent, home)
     }
 
     /// Whether overlapping restores of a majority have lost the view that stored the agent's entry.
     pub fn has_lost_view(&self, agent: AgentId, home: HubId) -> bool {
-        let since = self.stored_entries.get(&(agent, home));
-        since.is_some_and(|since| self.groups[&home].lost_proposals.contains(since))
+        let stored = self.stored_entries.get(&(agent, home));
+        stored.is_some_and(|stored| self.groups[&home].lost_views.contains(&stored.view))
     }
 
     pub fn get_report_index(&self, agent: AgentId) -> usize {
@@ -263,12 +353,5 @@ impl LogModel {
 
     pub fn has_incomplete_import_since(&self, agent: AgentId, index: usize) -> bool {
         self.incomplete_imports.get(&agent) > Some(&index)
-    }
-
-    /// Returns the primary and the backup of each view that was proposed at or after `since`.
-    fn list_view_hubs(&self, home: HubId, since: usize) -> impl Iterator<Item = [HubId; 2]> {
-        let proposals = self.groups.get(&home).into_iter().flat_map(|group| &group.proposals);
-        (proposals.filter(move |(_, index)| **index >= since))
-            .map(|(view, _)| [view.primary, view.backup])
     }
 }

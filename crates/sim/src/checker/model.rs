@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use zoweave_protocol::session_log::LoggedClaim;
 use zoweave_protocol::{
-    AgentId, Alert, AlertKind, Federation, HubId, Instant, MessageId, Name, Notice, Settings,
-    TaskId,
+    AgentId, Alert, AlertKind, Federation, Group, HubId, Instant, MessageId, Name, Notice,
+    Settings, TaskId,
 };
 
 use super::clocks::ClockModel;
@@ -143,7 +143,7 @@ impl<'a> Model<'a> {
             exemption_counts: RefCell::default(),
             clocks: ClockModel::default(),
             messages: MessageModel::default(),
-            log: LogModel::default(),
+            log: LogModel::new(federation),
             hosts,
             groups,
             agents,
@@ -215,9 +215,7 @@ impl<'a> Model<'a> {
                 self.mark_unprotected_agents();
             }
             Observation::FederationPublished { ref federation } => {
-                if let Some(old) = self.federations.last() {
-                    self.log.apply_federation(old, federation, index);
-                }
+                self.log.apply_federation(federation);
                 self.federations.push(federation)
             }
             Observation::CaughtUp { hub, home } => {
@@ -256,7 +254,7 @@ impl<'a> Model<'a> {
                 host: Host::Hub(hub),
                 alert: Alert { kind: AlertKind::HubRestored, .. },
             } => {
-                self.log.apply_restore_alert(self.get_hub_id(hub), index);
+                self.log.apply_restore_alert(self.get_hub_id(hub));
                 // Only the first alert after a restore is its detection.
                 let host = self.hosts.entry(Host::Hub(hub)).or_default();
                 if std::mem::replace(&mut host.restore_alert_index, index) < host.restore_index {
@@ -523,9 +521,13 @@ impl<'a> Model<'a> {
         Some(LoggedClaim::compute_digest(self.agents.get(&recipient)?.name.as_ref()?, sender, id))
     }
 
-    pub fn count_members(&self, home: HubId, group_version: u32) -> usize {
-        let group = self.federations[group_version as usize - 1].get_group(home);
-        group.map_or(0, |group| group.members().count())
+    pub fn get_group(&self, home: HubId, group_version: u32) -> Option<&'a Group> {
+        self.federations[group_version as usize - 1].get_group(home)
+    }
+
+    /// Lists every published version of every group.
+    pub fn list_groups(&self) -> impl Iterator<Item = &'a Group> {
+        self.federations.iter().flat_map(|federation| federation.groups())
     }
 
     pub fn has_group_loss(&self, agent: AgentId) -> bool {

@@ -3,10 +3,11 @@
 //! A second or an uninformed primary breaks a promise only if a node is restored at that moment,
 //! which few runs add.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use zoweave_protocol::{AgentId, Epoch, HubId, View};
 
+use super::log_model::has_majority;
 use super::{Check, Exemption, Model, ensure};
 use crate::history::Record;
 use crate::{Host, HubFact, LogFact, Observation};
@@ -19,17 +20,20 @@ pub(super) struct ViewInvariants {
     predecessors: BTreeMap<(AgentId, Epoch, HubProcess), Epoch>,
     proposal_indexes: BTreeMap<(AgentId, Epoch), usize>,
     grants: BTreeMap<AgentId, BTreeMap<Epoch, HubProcess>>,
-    acceptances: BTreeMap<(HubId, u64), Vec<Acceptance>>,
+    votes: BTreeMap<(HubId, u64), Vec<Vote>>,
+    /// The hubs whose disks have had a clean log with each tag.
+    installers: BTreeMap<(HubId, u64), BTreeSet<HubId>>,
     /// Each agent's latest tip that an acting primary has witnessed, and its history index.
     witnessed_tips: BTreeMap<AgentId, (u32, usize)>,
     /// When each home hub last proposed a view of its own group, and the same for an installed view.
     home_proposals: BTreeMap<HubId, [usize; 2]>,
+    proposed_views: BTreeSet<View>,
 }
 
 /// A hub, and the history index of its start.
 type HubProcess = (usize, usize);
 
-struct Acceptance {
+struct Vote {
     voter: usize,
     index: usize,
     /// While a restore has erased it: the history index of each answer to the voter that lacks it too.
@@ -41,22 +45,29 @@ impl Check<'_> for ViewInvariants {
         match record.observation {
             Observation::Hub { hub, ref fact } => self.check_fact(model, hub, fact)?,
             Observation::Restored { host: Host::Hub(hub), ref backup } => {
-                for acceptance in self.acceptances.values_mut().flatten() {
-                    if acceptance.voter == hub && backup.history_length < acceptance.index {
-                        acceptance.misses.get_or_insert_default();
+                for vote in self.votes.values_mut().flatten() {
+                    if vote.voter == hub && backup.history_length < vote.index {
+                        vote.misses.get_or_insert_default();
                     }
                 }
             }
-            Observation::Log { fact: LogFact::ViewProposed { home, view, .. }, .. }
-                if view.primary == home =>
+            Observation::Log { fact: LogFact::ViewProposed { home, view, .. }, .. } => {
+                if view.primary == home && self.proposed_views.insert(view) {
+                    self.home_proposals.entry(home).or_default()[0] = model.index;
+                }
+                self.check_votes(model, home, view)?;
+            }
+            Observation::Log { hub, fact: LogFact::LogStored { ref change, .. } }
+                if !change.state.is_dirty =>
             {
-                self.home_proposals.entry(home).or_default()[0] = model.index;
+                let key = (change.home, change.state.position.tag);
+                self.installers.entry(key).or_default().insert(model.get_hub_id(hub));
             }
             Observation::Log { fact: LogFact::ViewInstalled { home, view }, .. } => {
                 if view.primary == home {
                     self.home_proposals.entry(home).and_modify(|indexes| indexes[1] = indexes[0]);
                 }
-                self.check_majority(model, home, view)?;
+                self.check_installers(model, home, view)?;
             }
             Observation::NoticeSent { hub, ref notice, .. }
                 if notice.home() == model.get_hub_id(hub) =>
@@ -104,20 +115,18 @@ impl ViewInvariants {
                     "hub {hub} cosigned for view {view_number} after it promised {promised_number}"
                 );
             }
-            HubFact::ViewAccepted { home, view_number } => {
-                self.acceptances.entry((home, view_number)).or_default().push(Acceptance {
+            HubFact::VoteGranted { home, view_number } => {
+                self.votes.entry((home, view_number)).or_default().push(Vote {
                     voter: hub,
                     index: model.index,
                     misses: None,
                 });
             }
-            HubFact::VotesRead { home, accepted_number } => {
-                for (&(_, number), acceptances) in
-                    self.acceptances.range_mut((home, 0)..=(home, u64::MAX))
-                {
-                    for acceptance in acceptances.iter_mut().filter(|known| known.voter == hub) {
-                        acceptance.misses.take_if(|_| number <= accepted_number);
-                        acceptance.misses.iter_mut().for_each(|misses| misses.push(model.index));
+            HubFact::VotesRead { home, promised_number } => {
+                for (&(_, number), votes) in self.votes.range_mut((home, 0)..=(home, u64::MAX)) {
+                    for vote in votes.iter_mut().filter(|known| known.voter == hub) {
+                        vote.misses.take_if(|_| number <= promised_number);
+                        vote.misses.iter_mut().for_each(|misses| misses.push(model.index));
                     }
                 }
             }
@@ -162,22 +171,36 @@ impl ViewInvariants {
         Ok(())
     }
 
-    /// At some moment a majority had the view. A restored voter counts until it has caught up without it.
-    fn check_majority(&self, model: &Model, home: HubId, view: View) -> Result<(), String> {
-        let acceptances = self.acceptances.get(&(home, view.number)).map_or(&[][..], Vec::as_slice);
-        let member_count = model.count_members(home, view.group_version);
+    fn check_installers(&self, model: &Model, home: HubId, view: View) -> Result<(), String> {
+        let installers = self.installers.get(&(home, view.number)).cloned().unwrap_or_default();
+        ensure!(
+            model
+                .get_group(home, view.group_version)
+                .is_some_and(|group| has_majority(group, |hub| installers.contains(&hub))),
+            "view {} started, but only {} members stored its log",
+            view.number,
+            installers.len()
+        );
+        Ok(())
+    }
+
+    /// At some moment a majority had the promise. A restored voter counts until it has caught up without it.
+    fn check_votes(&self, model: &Model, home: HubId, view: View) -> Result<(), String> {
+        let votes = self.votes.get(&(home, view.number)).map_or(&[][..], Vec::as_slice);
+        let member_count =
+            model.get_group(home, view.group_version).map_or(0, |group| group.members().count());
         let count_voters = |index| {
-            let has_view = |acceptance: &&Acceptance| {
-                let lost_index = acceptance.misses.iter().flatten().nth((member_count - 1) / 2);
-                acceptance.index <= index && lost_index.is_none_or(|lost| index < *lost)
+            let has_view = |vote: &&Vote| {
+                let lost_index = vote.misses.iter().flatten().nth((member_count - 1) / 2);
+                vote.index <= index && lost_index.is_none_or(|lost| index < *lost)
             };
-            acceptances.iter().filter(has_view).count()
+            votes.iter().filter(has_view).count()
         };
-        let voter_counts = acceptances.iter().map(|acceptance| count_voters(acceptance.index));
+        let voter_counts = votes.iter().map(|vote| count_voters(vote.index));
         let voter_count = 1 + voter_counts.max().unwrap_or(0);
         ensure!(
             2 * voter_count > member_count,
-            "view {} was installed, but at most {voter_count} of {member_count} members had it at once",
+            "view {} was proposed, but at most {voter_count} of {member_count} members had promised it at once",
             view.number
         );
         Ok(())

@@ -1,8 +1,9 @@
-//! Faults that aim at the two hubs of a view, and at the changes between views.
+//! Faults that aim at the primary and the backup of a view, at its majority, and at the changes between views.
 
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use zoweave_protocol::session_log::{LoggedClaim, MAX_CLAIM_COUNT};
+use zoweave_protocol::wire::feed::{FeedReply, FeedRequest};
 use zoweave_protocol::wire::session::Intent;
 use zoweave_protocol::wire::view::{RollbackCounter, ViewBody, ViewReply, ViewRequest};
 use zoweave_protocol::wire::{RelayFrame, SessionFrame, ViewFrame};
@@ -63,13 +64,22 @@ impl Driver {
         }
     }
 
-    /// Restores one hub of a view while the other restarts, so that neither log suffices.
+    /// Restores one hub of a view while the other restarts. Half of the time it restores a majority too.
     pub(super) fn lose_session_log(&mut self) {
         let (_, mut hubs) = self.choose_view();
         hubs.shuffle(&mut self.rng);
         let backup = self.choose_backup(hubs[0]);
         self.restore_host(hubs[0], &backup);
         self.stop_host(hubs[1]);
+        if self.rng.random() {
+            let mut members = self.list_members(hubs[0]);
+            let other_count = members.len() / 2;
+            members.retain(|&hub| hub != hubs[0]);
+            members.shuffle(&mut self.rng);
+            for &hub in &members[..other_count] {
+                self.restore_host_to_index(hub, backup.history_length);
+            }
+        }
     }
 
     /// Stalls a node's link at its next report, receipt or login, so that a crash loses that frame.
@@ -112,21 +122,40 @@ impl Driver {
     /// Prolongs the states that a large log or a distant member causes: a copy, an overdue counter,
     /// or a vote that only some members have received.
     pub(super) fn hold_view_requests(&mut self) {
-        let is_held: fn(&ViewRequest) -> bool = self.choose_item(&[
-            |request: &ViewRequest| matches!(request, ViewRequest::ListEntries { .. }),
-            |request: &ViewRequest| matches!(request, ViewRequest::ReadEntries { .. }),
-            |request: &ViewRequest| matches!(request, ViewRequest::StoreCounter(_)),
-            |request: &ViewRequest| matches!(request, ViewRequest::StoreReports { .. }),
-            |request: &ViewRequest| {
-                matches!(request, ViewRequest::Accept(_) | ViewRequest::Announce(_))
+        let is_held: fn(&ViewBody) -> bool = self.choose_item(&[
+            |body: &ViewBody| {
+                matches!(body, ViewBody::FeedRequest(FeedRequest::ListEntries { .. }))
+            },
+            |body: &ViewBody| {
+                matches!(body, ViewBody::FeedRequest(FeedRequest::ReadEntries { .. }))
+            },
+            |body: &ViewBody| {
+                matches!(body, ViewBody::FeedRequest(FeedRequest::Acknowledge { .. }))
+            },
+            |body: &ViewBody| matches!(body, ViewBody::Request(ViewRequest::StoreCounter(_))),
+            |body: &ViewBody| matches!(body, ViewBody::FeedReply(FeedReply::Batches { .. })),
+            |body: &ViewBody| {
+                matches!(
+                    body,
+                    ViewBody::Request(
+                        ViewRequest::Promise { .. } | ViewRequest::ReadPosition { .. }
+                    )
+                )
+            },
+            |body: &ViewBody| {
+                matches!(
+                    body,
+                    ViewBody::FeedReply(FeedReply::Start(_))
+                        | ViewBody::Request(ViewRequest::Announce(_))
+                )
             },
         ]);
         let probability = self.choose_item(&[0.4, 1.0]);
         let receivers: Vec<_> =
             self.simulation.hosts().filter(|_| self.rng.random_bool(probability)).collect();
         self.set_filter(FilterKey::ViewRequests, move |_, receiver, frame| match frame {
-            Frame::View(ViewFrame { body: ViewBody::Request(request), .. })
-                if is_held(request) && receivers.contains(&receiver) =>
+            Frame::View(ViewFrame { body, .. })
+                if is_held(body) && receivers.contains(&receiver) =>
             {
                 FrameAction::Hold
             }
@@ -149,6 +178,18 @@ impl Driver {
             FrameAction::Deliver
         });
         self.schedule_repair(1, Repair::RemoveFilter(FilterKey::MemberState));
+    }
+
+    /// Returns the members of the group of `home`.
+    fn list_members(&self, home: Host) -> Vec<Host> {
+        let (Host::Hub(home), federation) = (home, self.simulation.federation()) else {
+            return Vec::new();
+        };
+        let members = federation
+            .get_group(self.simulation.hub_id(home))
+            .into_iter()
+            .flat_map(|group| group.members());
+        members.filter_map(|hub| federation.get_index(hub)).map(Host::Hub).collect()
     }
 
     /// Returns a node, and the primary and the backup of the group in which it attached last.

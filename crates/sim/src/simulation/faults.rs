@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use zoweave_node::NodeConfig;
 use zoweave_protocol::Frame;
-use zoweave_protocol::wire::SessionFrame;
+use zoweave_protocol::wire::feed::FeedRequest;
+use zoweave_protocol::wire::view::{ViewBody, ViewRequest};
+use zoweave_protocol::wire::{SessionFrame, ViewFrame};
 
 use super::{NodeHost, Simulation};
 use crate::application::{Call, Consumer};
@@ -99,6 +101,7 @@ impl Simulation {
             process.stop(world, StopKind::Kill);
             process.hardware().disk.restore(backup.snapshot.clone());
             world.record_observation(Observation::Restored { host, backup: backup.clone() });
+            world.record_durable_logs(host, &backup.snapshot, true);
         });
     }
 
@@ -224,9 +227,43 @@ impl Simulation {
         self.world.network.add_round_trip(first, second, round_trip);
     }
 
-    /// Lets nodes join only their home hubs from now on, so that no other member takes over.
+    /// Empties the disks of `home` and of enough cosigners for a majority. Each copies the key logs before
+    /// the next is restored, but none installs a view. So only the group's session log is lost.
+    pub fn lose_session_log(&mut self, home: usize) {
+        let group =
+            self.federation().get_group(self.hub_id(home)).expect("the hub is listed").clone();
+        let filter = move |_, _, frame: &mut Frame| match frame {
+            Frame::View(ViewFrame {
+                home,
+                body: ViewBody::FeedRequest(FeedRequest::Open { .. }),
+                ..
+            }) if *home == group.home => FrameAction::Drop,
+            _ => FrameAction::Deliver,
+        };
+        self.world.network.set_filter(
+            FilterKey::ViewRequests,
+            Some(Box::new(filter)),
+            self.world.now,
+        );
+        let mut hubs = Vec::from_iter(
+            group.cosigners.iter().filter_map(|&hub| self.federation().get_index(hub)),
+        );
+        hubs.sort_unstable();
+        for hub in hubs.split_off(hubs.len() / 2) {
+            self.restore_host(Host::Hub(hub), &Backup::default());
+            self.run_for(Duration::from_secs(3));
+        }
+        self.restore_host(Host::Hub(home), &Backup::default());
+        self.world.network.set_filter(FilterKey::ViewRequests, None, self.world.now);
+    }
+
+    /// From now on, nodes join only their home hubs, and no other member gets a pre-vote.
     pub fn prevent_failover(&mut self) {
-        let filter = |_, _, frame: &mut Frame| match frame {
+        let hub_ids = Vec::from_iter((0..self.hub_count()).map(|hub| self.hub_id(hub)));
+        let filter = move |sender, _, frame: &mut Frame| match frame {
+            Frame::View(ViewFrame {
+                home, body: ViewBody::Request(ViewRequest::PreVote), ..
+            }) if matches!(sender, Host::Hub(hub) if hub_ids[hub] != *home) => FrameAction::Drop,
             Frame::Session(SessionFrame::JoinWithTicket { .. }) => FrameAction::Drop,
             _ => FrameAction::Deliver,
         };

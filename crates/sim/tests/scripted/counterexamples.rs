@@ -15,9 +15,8 @@ use zoweave_sim::{
     Agent, Backup, ConsumerMode, FrameAction, Host, MessageRequest, Options, Simulation, StopKind,
 };
 
-/// The node and the home hub of the recipient, which all faults concern.
+/// The node of the recipient, which all faults concern.
 const NODE: Host = Host::Node(1);
-const HUB: Host = Host::Hub(1);
 const SENDER_NODE: Host = Host::Node(0);
 
 /// Each method runs until its effects, including a recovery or a resend, are complete.
@@ -268,6 +267,8 @@ fn final_version_of_an_earlier_epoch_admits_no_restored_node() {
     assert_counterexample(Rule::RoundWritesRecordAtAttach, |script| {
         script.restart_host(NODE, StopKind::Graceful);
         let backup = script.take_stale_backup();
+        // A hub that saw the link close would store the final version.
+        script.simulation.stop_host(NODE, StopKind::PowerLoss);
         script.simulation.restore_disk(NODE, &backup);
         lose_session_log(script);
     });
@@ -364,11 +365,9 @@ fn restore_to_before_an_acknowledgement_runs_no_handler() {
     });
 }
 
-/// Wipes the home hub and restarts the others, so that only the attachments remain.
+/// Only the attachments remain.
 fn lose_session_log(script: &mut Script) {
-    let hubs = (0..script.simulation.hub_count()).map(Host::Hub);
-    hubs.for_each(|hub| script.simulation.stop_host(hub, StopKind::Kill));
-    script.simulation.restore_disk(HUB, &Default::default());
+    script.simulation.lose_session_log(1);
     script.simulation.start_stopped_hosts();
     script.run_until_idle();
 }

@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use zoweave_hub::{StoredHead, read_log_heads};
 use zoweave_protocol::federation::FederationChange;
 use zoweave_protocol::session_log::{LoggedClaim, SessionEntry, SessionReport};
 use zoweave_protocol::wire::ViewFrame;
+use zoweave_protocol::wire::feed::{FeedReply, FeedRequest, LogState, Position};
 use zoweave_protocol::wire::view::{ViewBody, ViewReply, ViewRequest};
 use zoweave_protocol::{AgentId, Frame, HubId, Timestamp, View};
 use zoweave_sim::{FrameAction, Host, Options, Simulation, StopKind};
@@ -33,7 +35,7 @@ fn group_serves_again_after_the_removal_of_a_member_that_used_all_view_numbers()
         let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
         simulation.run_for(SETTLE_TIME);
         for member in 0..DISHONEST_HUB {
-            call_member(&mut simulation, member, ViewRequest::DescribeLog { number });
+            call_member(&mut simulation, member, ViewRequest::ReadPosition { number });
         }
         simulation.restart_host(Host::Hub(0), StopKind::Kill);
         simulation.run_for(SETTLE_TIME);
@@ -46,42 +48,6 @@ fn group_serves_again_after_the_removal_of_a_member_that_used_all_view_numbers()
         let message = simulation.send_message(&bob, &alice, "hello");
         simulation.assert_delivered(message);
     }
-}
-
-#[test]
-fn backup_refuses_entries_beyond_the_groups_quota() {
-    let mut simulation = Simulation::new(Options::default());
-    simulation.hub_config_mut(1).quotas.group_bytes = "64 KiB".parse().unwrap();
-    simulation.start_stopped_hosts();
-    simulation.run_for(SETTLE_TIME);
-    let [primary, backup] = [DISHONEST_HUB, 1].map(|hub| simulation.hub_id(hub));
-    let number = View::compute_max_number(1);
-    let view = View { number, primary, backup, group_version: 1 };
-    let request = ViewRequest::InstallLog {
-        missing_view: None,
-        view,
-        installed: None,
-        fingerprints: Vec::new(),
-    };
-    assert_eq!(call_member(&mut simulation, 1, request), ViewReply::Granted);
-
-    let build_report = |byte| SessionReport {
-        agent: AgentId([byte; 32]),
-        entry: Default::default(),
-        is_complete: true,
-    };
-    let replies = [0, 1].map(|index| {
-        let reports = (0..=u8::MAX).map(build_report).collect();
-        call_member(
-            &mut simulation,
-            1,
-            ViewRequest::StoreReports { missing_view: None, number, index, reports },
-        )
-    });
-    assert!(
-        matches!(replies, [ViewReply::ReportsStored { .. }, ViewReply::State(_)]),
-        "{replies:?}"
-    );
 }
 
 fn get_serving_view(simulation: &mut Simulation) -> Option<View> {
@@ -102,13 +68,13 @@ fn group_serves_again_after_a_promise_of_the_highest_admitted_number() {
     simulation.run_for(SETTLE_TIME);
     let number = (0..64).rev().fold(0, |admitted, bit| {
         let number = admitted | 1 << bit;
-        match call_member(&mut simulation, 1, ViewRequest::DescribeLog { number }) {
-            ViewReply::LogDescription(_) => number,
+        match call_member(&mut simulation, 1, ViewRequest::ReadPosition { number }) {
+            ViewReply::Voted { .. } => number,
             _ => admitted,
         }
     });
     for member in 0..DISHONEST_HUB {
-        call_member(&mut simulation, member, ViewRequest::DescribeLog { number });
+        call_member(&mut simulation, member, ViewRequest::ReadPosition { number });
     }
 
     restart_home_hub(&mut simulation);
@@ -130,93 +96,83 @@ fn view_after_a_false_report_of_a_loss_is_trusted() {
     assert!(get_serving_view(&mut simulation).unwrap().number >= min_trusted_number);
 }
 
-/// Returns a view of the dishonest hub whose backup is hub 1.
-fn build_view(simulation: &Simulation, round: u64) -> View {
-    let [primary, backup] = [DISHONEST_HUB, 1].map(|hub| simulation.hub_id(hub));
-    View { number: (1 << 49) + (round << 20), primary, backup, group_version: 1 }
-}
-
-fn install_empty_log(simulation: &mut Simulation, view: View, missing_view: Option<View>) {
-    let request =
-        ViewRequest::InstallLog { view, installed: None, fingerprints: Vec::new(), missing_view };
-    assert_eq!(call_member(simulation, 1, request), ViewReply::Granted);
-}
-
 /// Hub 1 admits 128 entries, or 2,730 claims.
 fn start_with_small_quota() -> Simulation {
-    let mut simulation = Simulation::new(Options::default());
+    let mut simulation =
+        Simulation::new(Options { node_hubs: vec![DISHONEST_HUB], ..Options::default() });
     simulation.hub_config_mut(1).quotas.group_bytes = "64 KiB".parse().unwrap();
     simulation.start_stopped_hosts();
     simulation.run_for(SETTLE_TIME);
     simulation
 }
 
-/// Gives hub 1, which has no space left, 16 entries with 500 claims each.
-fn flood_claims(simulation: &mut Simulation, view: View) {
-    install_empty_log(simulation, view, None);
-    simulation.set_disk_full(Host::Hub(1), true);
-    let build_claim =
-        |time| LoggedClaim { expires_at: Timestamp(u64::MAX - time), digest: [0; 16] };
-    let entry = SessionEntry { claims: (0..500).map(build_claim).collect(), ..Default::default() };
+/// Replaces the next batch of the dishonest hub's own group. Returns what hub 1 then stores.
+fn flood_follower(
+    simulation: &mut Simulation,
+    agent_count: u8,
+    entry: &SessionEntry,
+) -> Vec<(AgentId, StoredHead)> {
     let build_report = |byte| SessionReport {
         agent: AgentId([byte; 32]),
         entry: entry.clone(),
         is_complete: true,
     };
-    let (number, reports) = (view.number, (0..16).map(build_report).collect());
-    call_member(
-        simulation,
-        1,
-        ViewRequest::StoreReports { number, index: 0, reports, missing_view: None },
-    );
-}
-
-#[test]
-fn backup_without_space_keeps_no_claims_beyond_the_groups_quota() {
-    let mut simulation = start_with_small_quota();
-    let view @ View { number, .. } = build_view(&simulation, 0);
-    flood_claims(&mut simulation, view);
-
-    let request = ViewRequest::ReadFormerEntries { number, former_number: number, after: None };
-    let reply = call_member(&mut simulation, 1, request);
-
-    let ViewReply::FormerEntries { entries, .. } = reply else { panic!("{reply:?}") };
-    let claim_count: usize = entries.iter().map(|(_, entry)| entry.claims.len()).sum();
-    assert!((2000..=3000).contains(&claim_count), "{claim_count} claims");
-    assert_eq!(entries[15].1.horizon, Timestamp(u64::MAX));
-}
-
-#[test]
-fn backup_without_space_keeps_no_removed_entries_beyond_the_groups_quota() {
-    let mut simulation = start_with_small_quota();
-    let [former, view] = [0, 1].map(|round| build_view(&simulation, round));
-    flood_claims(&mut simulation, former);
-
-    install_empty_log(&mut simulation, view, Some(former));
-
-    let (number, former_number) = (view.number, former.number);
-    let request = ViewRequest::ReadFormerEntries { number, former_number, after: None };
-    assert!(call_member(&mut simulation, 1, request) == ViewReply::LogLost);
-}
-
-#[test]
-fn read_of_a_log_that_names_itself_as_missing_ends() {
-    let mut simulation = start_with_small_quota();
-    let view = build_view(&simulation, 0);
-    install_empty_log(&mut simulation, view, Some(view));
-    for member in 0..DISHONEST_HUB {
-        call_member(&mut simulation, member, ViewRequest::Announce(view));
-    }
-    simulation.run_for(SETTLE_TIME);
-
-    simulation.set_frame_filter(|_, _, frame| {
-        if let Frame::View(ViewFrame { body: ViewBody::Request(request), .. }) = frame {
-            assert!(!matches!(request, ViewRequest::ReadFormerEntries { .. }), "{request:?}");
+    let mut reports = Some((0..agent_count).map(build_report).collect());
+    simulation.set_frame_filter(move |_, receiver, frame| {
+        if let Frame::View(ViewFrame {
+            body: ViewBody::FeedReply(FeedReply::Batches { batches, .. }),
+            ..
+        }) = frame
+            && receiver == Host::Hub(1)
+            && let Some(reports) = reports.take()
+        {
+            batches[0].reports = reports;
         }
         FrameAction::Deliver
     });
+    simulation.create_agent(0, &format!("agent{agent_count}"));
     simulation.run_for(SETTLE_TIME);
+    let store = simulation.take_backup(Host::Hub(1)).snapshot.open_store();
+    read_log_heads(&store, simulation.hub_id(DISHONEST_HUB))
+}
+
+#[test]
+fn follower_refuses_entries_beyond_the_groups_quota() {
+    let mut simulation = start_with_small_quota();
+    assert_eq!(flood_follower(&mut simulation, 200, &SessionEntry::default()).len(), 200);
+    assert!(flood_follower(&mut simulation, 255, &SessionEntry::default()).len() <= 200);
+}
+
+#[test]
+fn follower_without_space_keeps_no_claims_beyond_the_groups_quota() {
+    let mut simulation = start_with_small_quota();
+    simulation.set_disk_full(Host::Hub(1), true);
+    let build_claim =
+        |time| LoggedClaim { expires_at: Timestamp(u64::MAX - time), digest: [0; 16] };
+    let entry = SessionEntry { claims: (0..500).map(build_claim).collect(), ..Default::default() };
+
+    let heads = flood_follower(&mut simulation, 16, &entry);
+
+    let claim_count: u32 = heads.iter().map(|(_, head)| head.claim_count).sum();
+    assert!((2000..=3000).contains(&claim_count), "{claim_count} claims");
+    assert_eq!(heads[15].1.horizon, Timestamp(u64::MAX));
+}
+
+#[test]
+fn group_serves_after_the_announcement_of_a_view_that_nobody_installed() {
+    let mut simulation = Simulation::start(Options::default());
+    simulation.run_for(SETTLE_TIME);
+    let [primary, backup] = [DISHONEST_HUB, 1].map(|hub| simulation.hub_id(hub));
+    let view = View { number: build_number(0), primary, backup, group_version: 1 };
+    for member in 0..DISHONEST_HUB {
+        call_member(&mut simulation, member, ViewRequest::Announce(view));
+    }
+    simulation.run_for(2 * SETTLE_TIME);
     assert!(get_serving_view(&mut simulation).is_some());
+}
+
+fn build_number(round: u64) -> u64 {
+    (1 << 49) + (round << 20)
 }
 
 #[test]
@@ -232,46 +188,41 @@ fn group_serves_after_requests_with_extreme_values() {
             let reply = call_member(&mut simulation, member, ViewRequest::ReadState);
             let ViewReply::State(state) = reply else { panic!("{reply:?}") };
             let promised = state.votes.promised_number;
-            let [view, other] = [(); 2].map(|()| View {
+            let view = View {
                 number: *[0, promised, promised + 1, u64::MAX].choose(&mut rng).unwrap(),
                 primary: *hubs.choose(&mut rng).unwrap(),
                 backup: *hubs.choose(&mut rng).unwrap(),
                 group_version: *[0, 1, u32::MAX].choose(&mut rng).unwrap(),
-            });
-            let (number, missing_view) = (view.number, Some(other));
-            let fingerprints = vec![(u8::MAX, [1; 16]); rng.random_range(0..2)];
+            };
+            let (number, is_dirty) = (view.number, rng.random());
+            let [tag, index] =
+                [(); 2].map(|()| *[0, 1, promised, u64::MAX].choose(&mut rng).unwrap());
             let requests = [
                 ViewRequest::Promise { number },
-                ViewRequest::Accept(view),
                 ViewRequest::Announce(view),
-                ViewRequest::DescribeLog { number },
-                ViewRequest::InstallLog {
-                    view,
-                    installed: Some(other),
-                    fingerprints,
-                    missing_view,
-                },
-                ViewRequest::ListEntries { number, buckets: vec![u8::MAX; 1000] },
-                ViewRequest::StoreReports {
-                    number,
-                    index: u64::MAX,
-                    reports: Vec::new(),
-                    missing_view,
-                },
-                ViewRequest::ReadFormerEntries {
-                    number,
-                    former_number: promised,
-                    after: Some(AgentId::MAX),
-                },
+                ViewRequest::ReadPosition { number },
                 ViewRequest::RecordLoss { min_trusted_number: number },
                 ViewRequest::Resign,
             ];
-            let body = ViewBody::Request(requests.choose(&mut rng).unwrap().clone());
+            let mut bodies = vec![ViewBody::Request(requests.choose(&mut rng).unwrap().clone())];
+            let feed_requests = [
+                FeedRequest::Open {
+                    number,
+                    state: LogState { position: Position { tag, index }, is_dirty },
+                },
+                FeedRequest::ListEntries { buckets: vec![u8::MAX; 1000] },
+                FeedRequest::ReadEntries { agents: vec![AgentId::MAX; 1000] },
+                FeedRequest::Acknowledge { index, is_installed: true },
+            ];
+            bodies.extend(feed_requests.map(ViewBody::FeedRequest));
             let link = simulation.connect(member, Some(hubs[2].public_key()));
-            simulation.send_frame(
-                link,
-                ViewFrame { home: hubs[0], group_version: 1, request_id: 0, body },
-            );
+            for body in bodies.into_iter().filter(|_| rng.random_ratio(3, 4)) {
+                simulation.send_frame(
+                    link,
+                    ViewFrame { home: hubs[0], group_version: 1, request_id: 0, body },
+                );
+                simulation.run_for(Duration::from_millis(5));
+            }
             simulation.run_for(Duration::from_millis(rng.random_range(0..500)));
         }
         simulation.run_for(10 * SETTLE_TIME);
@@ -290,7 +241,7 @@ fn group_serves_while_a_member_keeps_requesting_promises() {
     let links = Vec::from_iter((0..DISHONEST_HUB).map(|hub| simulation.connect(hub, Some(key))));
     let message = simulation.send_message(&bob, &alice, "hello");
     for round in 0..600 {
-        let number = build_view(&simulation, round).number;
+        let number = build_number(round);
         for &link in &links {
             let body = ViewBody::Request(ViewRequest::Promise { number });
             simulation.send_frame(link, ViewFrame { home, group_version: 1, request_id: 0, body });

@@ -5,8 +5,9 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use zoweave_protocol::Frame;
+use zoweave_protocol::wire::feed::FeedReply;
 use zoweave_protocol::wire::relay::RelayFrame;
-use zoweave_protocol::wire::view::{ViewBody, ViewFrame, ViewRequest};
+use zoweave_protocol::wire::view::{ViewBody, ViewFrame};
 use zoweave_sim::{Agent, FrameAction, Host, Options, Simulation};
 
 fn start_pair() -> (Simulation, Agent, Agent) {
@@ -24,36 +25,41 @@ fn deliver_message(simulation: &mut Simulation, sender: &Agent, recipient: &Agen
 }
 
 #[test]
-fn rollback_counter_goes_beyond_a_majority_only_while_one_of_it_is_silent() {
-    let (mut simulation, alice, bob) = start_pair();
-    let mut list_counter_receivers = |silent_member: Option<Host>| {
+fn batch_goes_to_the_slowest_follower_at_once_only_while_another_is_silent() {
+    for (silent_count, expected_count) in [(0, 4), (1, 5), (2, 5)] {
+        let (mut simulation, ..) = start_pair();
         let (recorder, receivers) = mpsc::channel();
+        let (mut silent_members, mut counted_index) = (BTreeSet::new(), None);
         simulation.set_frame_filter(move |sender, receiver, frame| match frame {
             Frame::View(ViewFrame {
-                body: ViewBody::Request(ViewRequest::StoreCounter(_)),
+                body: ViewBody::FeedReply(FeedReply::Batches { first_index, batches, .. }),
                 ..
             }) if sender == Host::Hub(1) => {
-                recorder.send(receiver).unwrap();
-                if Some(receiver) == silent_member {
-                    FrameAction::Drop
-                } else {
-                    FrameAction::Deliver
+                // A follower from which the first batch was withheld gets it with the second.
+                if *counted_index.get_or_insert(*first_index) == *first_index && batches.len() == 1
+                {
+                    recorder.send(receiver).unwrap();
+                }
+                if silent_members.len() < silent_count {
+                    silent_members.insert(receiver);
+                }
+                match silent_members.contains(&receiver) {
+                    true => FrameAction::Hold,
+                    false => FrameAction::Deliver,
                 }
             }
             _ => FrameAction::Deliver,
         });
-        deliver_message(&mut simulation, &alice, &bob);
-        simulation.run_for(Duration::from_secs(3));
-        BTreeSet::from_iter(receivers.try_iter())
-    };
-    let majority = list_counter_receivers(None);
-    assert_eq!(majority.len(), 3);
-
-    let silent_member = majority.first().copied();
-    assert_eq!(list_counter_receivers(silent_member).len(), 5);
-    let next_majority = list_counter_receivers(silent_member);
-    assert_eq!(next_majority.len(), 3);
-    assert!(!next_majority.contains(&silent_member.unwrap()));
+        let start = simulation.now();
+        simulation.create_agent(1, "carol");
+        let elapsed = simulation.now().duration_since(start);
+        assert!(elapsed < Duration::from_millis(100), "silent_count={silent_count}: {elapsed:?}");
+        assert_eq!(
+            BTreeSet::from_iter(receivers.try_iter()).len(),
+            expected_count,
+            "silent_count={silent_count}"
+        );
+    }
 }
 
 #[test]

@@ -349,11 +349,7 @@ fn paused_backup_delays_other_peers_by_one_suspicion_timeout() {
 fn assert_delivery_despite_paused_peer(is_backup: bool, timeout: Duration) {
     let Fixture { mut simulation, bob, .. } = Fixture::start(Quotas::default());
     let (alice, carol) = (simulation.create_agent(0, "alice"), simulation.create_agent(2, "carol"));
-    if is_backup {
-        crate::session_log::select_as_backup(&mut simulation, 0, 1);
-    } else {
-        crate::session_log::exclude_as_backup(&mut simulation, 0, 1);
-    }
+    crate::session_log::select_backup(&mut simulation, 0, 1, is_backup);
     for recipient in [&bob, &carol] {
         let message = simulation.send_message(&alice, recipient, "first contact");
         simulation.assert_delivered(message);

@@ -7,7 +7,7 @@ use zoweave_client::types::{AgentState, UpdateTaskRequest};
 use zoweave_node::command::IdentityCommand;
 use zoweave_protocol::wire::SessionFrame;
 use zoweave_protocol::wire::session::{Confirmation, Intent};
-use zoweave_protocol::wire::view::{ViewBody, ViewReply, ViewRequest};
+use zoweave_protocol::wire::view::{ViewBody, ViewRequest};
 use zoweave_protocol::{Frame, StateVersion, TaskState};
 use zoweave_sim::{
     Agent, Backup, ConsumerMode, FrameAction, Host, LogFact, MessageIndex, MessageRequest,
@@ -15,8 +15,8 @@ use zoweave_sim::{
 };
 
 use crate::session_log::{
-    HOME, NODE, SETTLE_TIME, deliver_message, drop_logins, drop_requests, find_backup,
-    list_other_hubs, lose_session_log, start_pair, wait_for_fence,
+    HOME, NODE, SETTLE_TIME, deliver_message, drop_logins, drop_view_frames, find_backup,
+    is_list_request, list_other_hubs, lose_session_log, start_pair, wait_for_fence,
 };
 
 const TWO_HUBS_AND_NODE: [Host; 3] = [Host::Hub(0), HOME, NODE];
@@ -235,7 +235,9 @@ fn restarted_primary_keeps_the_log_while_its_backup_is_away() {
 #[test]
 fn crash_while_the_counter_is_overdue_causes_no_recovery() {
     let (mut simulation, alice, bob) = start_pair(2);
-    drop_requests(&mut simulation, |request| matches!(request, ViewRequest::StoreCounter(_)));
+    drop_view_frames(&mut simulation, |body| {
+        matches!(body, ViewBody::Request(ViewRequest::StoreCounter(_)))
+    });
     for _ in 0..3 {
         simulation.send_message(&bob, &alice, "unconfirmed");
         simulation.run_for(SETTLE_TIME);
@@ -247,8 +249,8 @@ fn crash_while_the_counter_is_overdue_causes_no_recovery() {
 }
 
 #[test]
-fn restarted_node_waits_for_the_log_that_a_view_started_without() {
-    for is_log_lost in [false, true] {
+fn restarted_node_attaches_while_the_primary_and_the_backup_are_down() {
+    for is_disk_lost in [false, true] {
         let options = Options { hub_count: 6, node_hubs: vec![1, 1], ..Options::default() };
         let mut simulation = Simulation::start(options);
         let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
@@ -257,22 +259,20 @@ fn restarted_node_waits_for_the_log_that_a_view_started_without() {
         kill_hosts(&mut simulation, [HOME, backup, NODE]);
         simulation.start_host(NODE);
         assert!(deliver_message(&mut simulation, &alice, &alice) < SETTLE_TIME * 2);
-        simulation.run_for(Duration::from_mins(1));
-        assert_eq!(simulation.get_agent_info(&bob).state, AgentState::Attaching);
+        simulation.run_for(SETTLE_TIME);
+        assert_eq!(simulation.get_agent_info(&bob).state, AgentState::Attached);
 
-        if is_log_lost {
+        if is_disk_lost {
             simulation.restore_disk(HOME, &Backup::default());
         }
         simulation.start_stopped_hosts();
-        assert_eq!(wait_for_fence(&mut simulation, &bob) > 0, is_log_lost);
-        if !is_log_lost {
-            process_message(&mut simulation, message);
-        }
+        process_message(&mut simulation, message);
+        assert_eq!(wait_for_fence(&mut simulation, &bob), 0, "is_disk_lost={is_disk_lost}");
     }
 }
 
 #[test]
-fn entry_survives_two_views_that_start_without_a_log() {
+fn entry_survives_two_views_that_start_without_the_previous_primary_and_backup() {
     let (mut simulation, alice, bob) = start_pair(6);
     let (message, backup) =
         (store_message(&mut simulation, &alice, &bob), find_backup(&mut simulation));
@@ -280,7 +280,6 @@ fn entry_survives_two_views_that_start_without_a_log() {
     kill_hosts(&mut simulation, [HOME, backup]);
     simulation.start_host(backup);
     simulation.run_for(SETTLE_TIME * 5);
-    // The home hub installs a view without knowing that its own log is still needed.
     let view_hubs = find_view_hubs(&mut simulation);
     assert!(!view_hubs.contains(&HOME));
     kill_hosts(&mut simulation, view_hubs);
@@ -417,12 +416,10 @@ fn mail_fence_of_a_recovery_without_an_entry_is_logged_before_the_attach() {
 }
 
 #[test]
-fn crash_before_a_view_with_a_copying_backup_is_accepted_causes_no_recovery() {
+fn crash_while_the_only_follower_copies_causes_no_recovery() {
     let (mut simulation, _, bob) = start_pair(2);
     simulation.filter_frames(FrameAction::Drop, |_, receiver, frame| {
-        receiver == HOME
-            && matches!(frame, Frame::View(frame) if matches!(frame.body,
-                ViewBody::Request(ViewRequest::ListEntries { .. }) | ViewBody::Reply(ViewReply::Granted)))
+        receiver == HOME && matches!(frame, Frame::View(frame) if is_list_request(&frame.body))
     });
     simulation.restore_host(Host::Hub(0), &Backup::default());
     simulation.run_for(SETTLE_TIME);
@@ -433,7 +430,7 @@ fn crash_before_a_view_with_a_copying_backup_is_accepted_causes_no_recovery() {
 }
 
 #[test]
-fn acting_primary_whose_own_group_has_no_majority_is_replaced() {
+fn acting_primary_whose_own_group_has_no_majority_keeps_serving() {
     let mut case_count = 0;
     for home in 0..12 {
         let options = Options { hub_count: 12, node_hubs: vec![home], ..Options::default() };
@@ -456,7 +453,7 @@ fn acting_primary_whose_own_group_has_no_majority_is_replaced() {
             simulation.stop_host(Host::Hub(federation.get_index(hub).unwrap()), StopKind::Kill);
         }
         let delay = deliver_message(&mut simulation, &alice, &bob);
-        assert!(delay < Duration::from_secs(45), "home={home} delay={delay:?}");
+        assert!(delay < SETTLE_TIME, "home={home} delay={delay:?}");
         case_count += 1;
     }
     assert!(case_count > 0);

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use zoweave_client::types::{AgentState, MoveAgentsRequest, MoveRequest};
 use zoweave_node::command::IdentityCommand;
-use zoweave_protocol::mutation::{Rule, assert_rule_is_needed};
+use zoweave_protocol::mutation::{self, Rule, assert_rule_is_needed};
 use zoweave_protocol::wire::SessionFrame;
+use zoweave_protocol::wire::feed::{FeedReply, FeedRequest};
 use zoweave_protocol::wire::session::{Intent, Verdict};
 use zoweave_protocol::wire::view::{ViewBody, ViewReply, ViewRequest};
 use zoweave_protocol::{AlertKind, Frame, View};
@@ -42,31 +43,42 @@ pub fn get_view(simulation: &mut Simulation) -> View {
 }
 
 pub fn find_backup(simulation: &mut Simulation) -> Host {
-    let backup = get_view(simulation).backup;
-    Host::Hub(simulation.federation().get_index(backup).unwrap())
+    Host::Hub(find_backup_index(simulation, 1))
 }
 
-/// Makes the group of `home` choose another backup than `hub`, whose failure then delays no confirmation.
-pub fn exclude_as_backup(simulation: &mut Simulation, home: usize, hub: usize) {
-    simulation.restart_host(Host::Hub(hub), StopKind::Kill);
-    simulation.run_for(SETTLE_TIME);
-    assert_ne!(
-        simulation.get_hub_status(home).views[0].view.unwrap().backup,
-        simulation.hub_id(hub)
-    );
+/// Returns the index of the backup of the group of `home`.
+fn find_backup_index(simulation: &mut Simulation, home: usize) -> usize {
+    let backup = simulation.get_hub_status(home).views[0].view.unwrap().backup;
+    simulation.federation().get_index(backup).unwrap()
 }
 
-/// Restarts the backup of the group of `home` until that is `hub`.
-pub fn select_as_backup(simulation: &mut Simulation, home: usize, hub: usize) {
+/// Changes the view of the group of `home` until its backup is `hub`, or unless `is_backup`, another member.
+pub fn select_backup(simulation: &mut Simulation, home: usize, hub: usize, is_backup: bool) {
     for _ in 0..30 {
         simulation.run_for(SETTLE_TIME);
-        let backup = simulation.get_hub_status(home).views[0].view.unwrap().backup;
-        match simulation.federation().get_index(backup).unwrap() {
-            index if index == hub => return,
-            index => simulation.restart_host(Host::Hub(index), StopKind::Kill),
+        let backup = find_backup_index(simulation, home);
+        if (backup == hub) == is_backup {
+            return;
         }
+        // A voter that cannot be the primary does not become the backup.
+        let others = (0..simulation.hub_count())
+            .filter(|&other| other != home && (other == hub) != is_backup);
+        let excluded = Vec::from_iter(others.map(Host::Hub));
+        simulation.set_frame_filter(move |sender, _, frame| {
+            if let Frame::View(frame) = frame
+                && let ViewBody::Reply(
+                    ViewReply::PreVoted(status) | ViewReply::Voted { status, .. },
+                ) = &mut frame.body
+            {
+                status.can_be_primary &= !excluded.contains(&sender);
+            }
+            FrameAction::Deliver
+        });
+        simulation.restart_host(Host::Hub(home), StopKind::Kill);
+        simulation.run_for(SETTLE_TIME);
+        simulation.clear_frame_filter();
     }
-    panic!("hub={hub} did not become the backup of home={home}");
+    panic!("hub={hub} home={home} is_backup={is_backup}: the backup did not change");
 }
 
 pub fn wait_for_fence(simulation: &mut Simulation, agent: &Agent) -> u32 {
@@ -80,26 +92,44 @@ fn list_alert_kinds(simulation: &Simulation, host: Host) -> Vec<AlertKind> {
 
 fn count_logins(simulation: &Simulation) -> usize {
     let observations = simulation.history().observations();
+    let bob_home = simulation.hub_id(1);
     observations
-        .filter(|observation| matches!(observation, Observation::LoginSent { hub: 1, .. }))
+        .filter(|observation| matches!(observation, Observation::LoginSent { hub: 1, home, .. } if *home == bob_home))
         .count()
 }
 
-pub fn drop_requests(simulation: &mut Simulation, is_dropped: fn(&ViewRequest) -> bool) {
-    simulation.set_frame_filter(move |_, _, frame| match frame {
-        Frame::View(frame) if matches!(&frame.body, ViewBody::Request(request) if is_dropped(request)) => {
-            FrameAction::Drop
-        }
-        _ => FrameAction::Deliver,
+pub fn drop_view_frames(simulation: &mut Simulation, is_dropped: fn(&ViewBody) -> bool) {
+    simulation.filter_frames(
+        FrameAction::Drop,
+        move |_, _, frame| matches!(frame, Frame::View(frame) if is_dropped(&frame.body)),
+    );
+}
+
+/// Stalls the links to `receivers` at their next batch with a report.
+pub fn hold_reports(simulation: &mut Simulation, receivers: Vec<Host>) {
+    simulation.filter_frames(FrameAction::Hold, move |_, receiver, frame| {
+        receivers.contains(&receiver)
+            && matches!(frame, Frame::View(frame)
+                if matches!(&frame.body, ViewBody::FeedReply(FeedReply::Batches { batches, .. })
+                    if batches.iter().any(|batch| !batch.reports.is_empty())))
     });
 }
 
-/// Restores the node, the primary and the backup to before a message. Returns whether bob recovers.
-fn restore_all_holders(
+pub fn is_list_request(body: &ViewBody) -> bool {
+    matches!(body, ViewBody::FeedRequest(FeedRequest::ListEntries { .. }))
+}
+
+pub fn take_backups(simulation: &mut Simulation, hosts: &[Host]) -> Vec<(Host, Backup)> {
+    hosts.iter().map(|&host| (host, simulation.take_backup(host))).collect()
+}
+
+/// Restores the node, the primary, the backup and a third hub to before a message. Returns whether bob recovers.
+fn restore_node_and_three_hubs(
     (mut simulation, alice, bob): (Simulation, Agent, Agent),
     delay: Duration,
 ) -> bool {
-    let hosts = [NODE, HOME, find_backup(&mut simulation)];
+    let backup = find_backup(&mut simulation);
+    let hosts = [NODE, HOME, backup, list_other_hubs(&[HOME, backup])[0]];
     let backups = hosts.map(|host| simulation.take_backup(host));
     deliver_message(&mut simulation, &alice, &bob);
     simulation.run_for(delay);
@@ -129,28 +159,28 @@ fn power_loss_of_every_host_ends_no_task_and_causes_no_rotation() {
 }
 
 #[test]
-fn failed_backup_is_replaced_without_a_login() {
-    for (is_paused, max_delay_ms) in [(false, 500), (true, 1500)] {
+fn failed_backup_causes_no_delay_no_view_change_and_no_login() {
+    for is_paused in [false, true] {
         let (mut simulation, _, bob) = start_pair(6);
-        let (backup, login_count) = (find_backup(&mut simulation), count_logins(&simulation));
+        let (view, backup) = (get_view(&mut simulation), find_backup(&mut simulation));
+        let login_count = count_logins(&simulation);
         match is_paused {
             true => simulation.pause_host(backup),
             false => simulation.stop_host(backup, StopKind::Kill),
         }
-        assert!(deliver_message(&mut simulation, &bob, &bob).as_millis() < max_delay_ms);
-        assert_ne!(find_backup(&mut simulation), backup);
-        assert_eq!(count_logins(&simulation), login_count);
-
+        assert!(deliver_message(&mut simulation, &bob, &bob).as_millis() < 100);
         simulation.run_for(SETTLE_TIME);
+        assert_eq!((get_view(&mut simulation), count_logins(&simulation)), (view, login_count));
+
         simulation.stop_host(NODE, StopKind::PowerLoss);
         simulation.restore_host(HOME, &Default::default());
         simulation.start_host(NODE);
-        assert_eq!(wait_for_fence(&mut simulation, &bob), 0, "the new backup has copied the entry");
+        assert_eq!(wait_for_fence(&mut simulation, &bob), 0, "the other members have the entry");
     }
 }
 
 #[test]
-fn running_node_reports_its_entry_again_if_the_backup_is_away() {
+fn entry_survives_restarts_of_the_primary_while_the_backup_is_away() {
     let (mut simulation, _, bob) = start_pair(6);
     let backup = find_backup(&mut simulation);
     simulation.stop_host(backup, StopKind::Kill);
@@ -183,15 +213,15 @@ fn running_node_reports_a_plain_send_again_if_its_primary_lost_the_report() {
 }
 
 #[test]
-fn restarted_node_waits_for_the_absent_primary_instead_of_recovering() {
+fn restarted_node_attaches_without_a_recovery_while_the_primary_is_absent() {
     let (mut simulation, _, bob) = start_pair(6);
     let backup = find_backup(&mut simulation);
     [backup, HOME, NODE].into_iter().for_each(|host| simulation.stop_host(host, StopKind::Kill));
     [backup, NODE].into_iter().for_each(|host| simulation.start_host(host));
-    simulation.run_for(Duration::from_mins(5));
-    assert_eq!(simulation.get_agent_info(&bob).state, AgentState::Attaching);
+    assert!(deliver_message(&mut simulation, &bob, &bob) < SETTLE_TIME * 2);
 
     simulation.start_host(HOME);
+    simulation.run_for(SETTLE_TIME);
     assert_eq!(wait_for_fence(&mut simulation, &bob), 0);
 }
 
@@ -210,35 +240,29 @@ fn hub_reports_its_restore_but_not_its_restart() {
 }
 
 #[test]
-fn restore_of_the_node_and_both_hubs_is_detected() {
-    assert_rule_is_needed(Rule::CounterDetectsRestore, || {
-        restore_all_holders(start_pair(6), SETTLE_TIME)
-    });
-    assert_rule_is_needed(Rule::SourceHasLastViewTag, || {
-        restore_all_holders(start_pair(6), SETTLE_TIME)
-    });
+fn restore_of_the_node_and_three_hubs_is_detected() {
+    assert!(restore_node_and_three_hubs(start_pair(6), SETTLE_TIME));
 }
 
 #[test]
-fn restore_of_the_node_and_both_hubs_is_detected_right_after_a_report() {
+fn restore_of_the_node_and_three_hubs_is_detected_right_after_a_report() {
     let (mut simulation, alice, bob) = start_pair(6);
     deliver_message(&mut simulation, &alice, &bob);
-    assert!(restore_all_holders((simulation, alice, bob), Duration::ZERO));
+    assert!(restore_node_and_three_hubs((simulation, alice, bob), Duration::ZERO));
 }
 
 #[test]
-fn claim_whose_counter_no_majority_stores_runs_no_handler() {
-    assert_rule_is_needed(Rule::CounterPrecedesConfirmation, || {
-        let (mut simulation, alice, bob) = start_pair(6);
-        let message = store_message(&mut simulation, &alice, &bob);
-        let hubs = [HOME, find_backup(&mut simulation)];
-        let backups = hubs.map(|hub| (hub, simulation.take_backup(hub)));
-        let node_backup = simulation.take_backup(NODE);
-        drop_counters_of(&mut simulation, hubs.into());
-        lose_claim_of(&mut simulation, &bob, message);
-        backups.iter().for_each(|(hub, backup)| simulation.restore_disk(*hub, backup));
-        is_processed_at_most_once(&mut simulation, message, &node_backup)
-    });
+fn claim_survives_a_rollback_that_no_counter_shows() {
+    let (mut simulation, alice, bob) = start_pair(6);
+    let message = store_message(&mut simulation, &alice, &bob);
+    let hubs = [HOME, find_backup(&mut simulation)];
+    let (backups, node_backup) =
+        (take_backups(&mut simulation, &hubs), simulation.take_backup(NODE));
+    drop_counters_of(&mut simulation, hubs.into());
+    lose_claim_of(&mut simulation, &bob, message);
+    assert_eq!(simulation.history().count_handler_runs(message), 1);
+    backups.iter().for_each(|(hub, backup)| simulation.restore_disk(*hub, backup));
+    assert!(is_processed_at_most_once(&mut simulation, message, &node_backup));
 }
 
 fn drop_counters_of(simulation: &mut Simulation, hubs: Vec<Host>) {
@@ -250,14 +274,14 @@ fn drop_counters_of(simulation: &mut Simulation, hubs: Vec<Host>) {
 }
 
 /// Has a handler start on a message whose receipt never leaves, and kills the node and its consumer.
-fn lose_claim(simulation: &mut Simulation, alice: &Agent, bob: &Agent) -> MessageIndex {
+pub fn lose_claim(simulation: &mut Simulation, alice: &Agent, bob: &Agent) -> MessageIndex {
     simulation.set_consumer_mode(bob.node, ConsumerMode::Hold);
     let message = simulation.send_message(alice, bob, "once");
     lose_claim_of(simulation, bob, message);
     message
 }
 
-fn lose_claim_of(simulation: &mut Simulation, bob: &Agent, message: MessageIndex) {
+pub fn lose_claim_of(simulation: &mut Simulation, bob: &Agent, message: MessageIndex) {
     simulation.set_consumer_mode(bob.node, ConsumerMode::Hold);
     simulation.run_until(Duration::from_millis(500), |simulation| {
         simulation.history().count_handler_runs(message) == 1
@@ -268,7 +292,7 @@ fn lose_claim_of(simulation: &mut Simulation, bob: &Agent, message: MessageIndex
 }
 
 /// Ends all faults, starts the node from `backup`, and returns whether `message` has run at most once.
-fn is_processed_at_most_once(
+pub fn is_processed_at_most_once(
     simulation: &mut Simulation,
     message: MessageIndex,
     backup: &Backup,
@@ -282,10 +306,8 @@ fn is_processed_at_most_once(
 
 /// Only the attachments remain.
 pub fn lose_session_log(simulation: &mut Simulation) {
-    let backup = find_backup(simulation);
-    simulation.restart_host(backup, StopKind::Kill);
-    simulation.restore_host(HOME, &Backup::default());
-    simulation.run_for(SETTLE_TIME);
+    simulation.lose_session_log(1);
+    simulation.run_for(SETTLE_TIME * 2);
 }
 
 fn move_agent(simulation: &mut Simulation, agent: &Agent, hub: usize) {
@@ -310,54 +332,63 @@ pub fn drop_logins(simulation: &mut Simulation, is_dropped: fn(&Intent) -> bool)
 }
 
 #[test]
-fn claim_that_only_the_primary_stores_runs_no_handler() {
-    assert_rule_is_needed(Rule::BackupStoresBeforeConfirmation, || {
+fn claim_that_only_a_minority_stores_runs_no_handler() {
+    let is_safe = |holder_count: usize| {
         let (mut simulation, alice, bob) = start_pair(6);
-        let backup = simulation.take_backup(NODE);
-        drop_requests(&mut simulation, |request| {
-            matches!(request, ViewRequest::StoreReports { .. })
-        });
-        let message = lose_claim(&mut simulation, &alice, &bob);
-        simulation.restore_disk(HOME, &Backup::default());
-        is_processed_at_most_once(&mut simulation, message, &backup)
-    });
-}
-
-#[test]
-fn restarted_backups_log_does_not_suffice() {
-    assert_rule_is_needed(Rule::RestartNeedsBothLogs, || {
-        let (mut simulation, alice, bob) = start_pair(6);
-        let backup_hub = find_backup(&mut simulation);
         let message = store_message(&mut simulation, &alice, &bob);
-        let [node_backup, hub_backup] = [NODE, backup_hub].map(|host| simulation.take_backup(host));
-        drop_counters_of(&mut simulation, vec![backup_hub]);
+        let hubs = [vec![HOME], list_other_hubs(&[HOME])].concat();
+        let (backup, backups) =
+            (simulation.take_backup(NODE), take_backups(&mut simulation, &hubs[..holder_count]));
+        hold_reports(&mut simulation, hubs[holder_count..].into());
         lose_claim_of(&mut simulation, &bob, message);
-        simulation.stop_host(HOME, StopKind::Kill);
-        simulation.restore_host(backup_hub, &hub_backup);
-        simulation.clear_frame_filter();
-        simulation.restore_host(NODE, &node_backup);
-        simulation.run_for(SETTLE_TIME * 5);
-        is_processed_at_most_once(&mut simulation, message, &node_backup)
-    });
+        backups.iter().for_each(|(hub, backup)| simulation.restore_disk(*hub, backup));
+        hubs.iter().for_each(|&hub| simulation.cut_links(HOME, hub));
+        is_processed_at_most_once(&mut simulation, message, &backup)
+    };
+    assert!(is_safe(1));
+    assert_rule_is_needed(Rule::MajorityConfirmsBatch, || is_safe(3));
 }
 
 #[test]
-fn backup_that_is_still_copying_is_no_source() {
-    assert_rule_is_needed(Rule::CopyingLogIsIncomplete, || {
-        let (mut simulation, alice, bob) = start_pair(6);
-        let (backup_hub, backup) = (find_backup(&mut simulation), simulation.take_backup(NODE));
-        let message = lose_claim(&mut simulation, &alice, &bob);
-        simulation.stop_host(Host::Node(alice.node), StopKind::Graceful);
-        drop_requests(&mut simulation, |request| {
-            matches!(request, ViewRequest::ListEntries { .. })
-        });
-        simulation.start_host(NODE);
-        deliver_message(&mut simulation, &bob, &bob);
-        simulation.stop_host(backup_hub, StopKind::Kill);
-        deliver_message(&mut simulation, &bob, &bob);
-        simulation.restore_disk(HOME, &Backup::default());
-        is_processed_at_most_once(&mut simulation, message, &backup)
-    });
+fn claim_survives_a_rollback_of_the_backup_while_the_primary_is_down() {
+    let (mut simulation, alice, bob) = start_pair(6);
+    let backup_hub = find_backup(&mut simulation);
+    let message = store_message(&mut simulation, &alice, &bob);
+    let [node_backup, hub_backup] = [NODE, backup_hub].map(|host| simulation.take_backup(host));
+    drop_counters_of(&mut simulation, vec![backup_hub]);
+    lose_claim_of(&mut simulation, &bob, message);
+    assert_eq!(simulation.history().count_handler_runs(message), 1);
+    simulation.stop_host(HOME, StopKind::Kill);
+    simulation.restore_host(backup_hub, &hub_backup);
+    simulation.clear_frame_filter();
+    simulation.restore_host(NODE, &node_backup);
+    simulation.run_for(SETTLE_TIME * 5);
+    assert!(is_processed_at_most_once(&mut simulation, message, &node_backup));
+}
+
+#[test]
+fn member_that_is_still_copying_hides_no_claim() {
+    let (mut simulation, alice, bob) = start_pair(6);
+    let (backup_hub, backup) = (find_backup(&mut simulation), simulation.take_backup(NODE));
+    let message = lose_claim(&mut simulation, &alice, &bob);
+    simulation.stop_host(Host::Node(alice.node), StopKind::Graceful);
+    drop_view_frames(&mut simulation, is_list_request);
+    simulation.start_host(NODE);
+    deliver_message(&mut simulation, &bob, &bob);
+    simulation.restore_host(backup_hub, &Backup::default());
+    simulation.run_for(SETTLE_TIME);
+    deliver_message(&mut simulation, &bob, &bob);
+    let (Host::Hub(hub), home) = (backup_hub, simulation.hub_id(1)) else { unreachable!() };
+    assert!(
+        simulation
+            .get_hub_status(hub)
+            .views
+            .iter()
+            .any(|view| view.home == home && view.is_copying)
+    );
+
+    simulation.restore_disk(HOME, &Backup::default());
+    assert!(is_processed_at_most_once(&mut simulation, message, &backup));
 }
 
 #[test]
@@ -375,12 +406,12 @@ fn crash_after_the_first_attach_causes_no_recovery() {
 }
 
 #[test]
-fn attach_waits_for_the_backups_copy_of_an_earlier_logins_entry() {
+fn attach_waits_for_the_followers_copy_of_an_earlier_logins_entry() {
     let (mut simulation, _, bob) = start_pair(2);
     simulation.stop_host(NODE, StopKind::Graceful);
     simulation.run_for(SETTLE_TIME);
     lose_session_log(&mut simulation);
-    drop_requests(&mut simulation, |request| matches!(request, ViewRequest::StoreReports { .. }));
+    hold_reports(&mut simulation, vec![Host::Hub(0)]);
     for _ in 0..2 {
         simulation.restart_host(NODE, StopKind::Kill);
         simulation.run_for(Duration::from_millis(300));
@@ -488,7 +519,7 @@ fn mail_fence_that_the_entry_lacks_survives_a_restore_after_the_attach() {
 }
 
 #[test]
-fn former_backups_obsolete_entry_causes_no_second_recovery() {
+fn absent_members_obsolete_entry_causes_no_second_recovery() {
     for is_disk_empty in [true, false] {
         let (mut simulation, alice, bob) = start_pair(3);
         let backup = if is_disk_empty { Backup::default() } else { simulation.take_backup(NODE) };
@@ -496,38 +527,23 @@ fn former_backups_obsolete_entry_causes_no_second_recovery() {
         simulation.run_for(SETTLE_TIME);
         simulation.stop_host(NODE, StopKind::Graceful);
         simulation.run_for(SETTLE_TIME);
-        let former_backup = replace_backup(&mut simulation);
-        simulation.filter_frames(FrameAction::Drop, move |_, receiver, frame| {
-            receiver == former_backup
-                && matches!(frame, Frame::View(frame) if matches!(frame.body,
-                    ViewBody::Request(ViewRequest::PreVote | ViewRequest::Promise { .. })))
+        // Hub 2 keeps the former entry, since it never completes its copy of the empty log.
+        simulation.filter_frames(FrameAction::Drop, |sender, _, frame| {
+            sender == Host::Hub(2)
+                && matches!(frame, Frame::View(frame) if is_list_request(&frame.body))
         });
         lose_session_log(&mut simulation);
         simulation.restore_host(NODE, &backup);
         simulation.run_for(SETTLE_TIME);
         assert_eq!(wait_for_fence(&mut simulation, &bob), 1);
 
-        drop_requests(&mut simulation, |request| {
-            matches!(request, ViewRequest::ListEntries { .. })
-        });
-        replace_backup(&mut simulation);
+        simulation.restart_host(Host::Hub(0), StopKind::Kill);
         simulation.restart_host(HOME, StopKind::Kill);
         simulation.run_for(SETTLE_TIME / 10);
         simulation.clear_frame_filter();
         simulation.run_for(SETTLE_TIME * 2);
         assert_eq!(wait_for_fence(&mut simulation, &bob), 1, "is_disk_empty={is_disk_empty}");
     }
-}
-
-/// Stops the backup until another member has replaced it, and returns it.
-fn replace_backup(simulation: &mut Simulation) -> Host {
-    let backup = find_backup(simulation);
-    simulation.stop_host(backup, StopKind::Kill);
-    simulation.run_for(SETTLE_TIME);
-    simulation.start_host(backup);
-    simulation.run_for(SETTLE_TIME);
-    assert_ne!(find_backup(simulation), backup);
-    backup
 }
 
 #[test]
@@ -606,74 +622,75 @@ pub fn has_installed_successor(simulation: &Simulation, earlier: View) -> bool {
     })
 }
 
-#[test]
-fn restored_voters_do_not_elect_a_former_backup() {
-    assert_rule_is_needed(Rule::VoterCatchesUp, || {
-        let (mut simulation, alice, bob) = start_pair(6);
-        let former_backup = find_backup(&mut simulation);
-        let hubs = list_other_hubs(&[HOME, former_backup]);
-        let backups: Vec<_> = hubs.iter().map(|&hub| simulation.take_backup(hub)).collect();
-        simulation.isolate_host(former_backup);
-        deliver_message(&mut simulation, &alice, &bob);
-        simulation.run_for(SETTLE_TIME);
-        let (current_backup, last_view) = (find_backup(&mut simulation), get_view(&mut simulation));
+/// As [`has_installed_successor`], for a view whose proposer has begun to send its log.
+pub fn has_proposed_successor(simulation: &Simulation, earlier: View) -> bool {
+    simulation.history().observations().any(|observation| {
+        matches!(observation, Observation::Log { fact: LogFact::ViewProposed { home, view }, .. }
+            if *home == earlier.primary && view.number > earlier.number)
+    })
+}
 
-        simulation.stop_host(HOME, StopKind::Kill);
-        for (&hub, backup) in hubs.iter().zip(&backups) {
-            match hub == current_backup {
-                true => simulation.stop_host(hub, StopKind::Kill),
-                false => simulation.restore_host(hub, backup),
-            }
-        }
-        simulation.hosts().for_each(|host| simulation.cut_links(former_backup, host));
+#[test]
+fn restored_voters_do_not_follow_a_deposed_primary() {
+    assert_rule_is_needed(Rule::VoterCatchesUp, || {
+        let (mut simulation, _, bob) = start_pair(6);
+        deliver_message(&mut simulation, &bob, &bob);
+        let (first_view, others) = (get_view(&mut simulation), list_other_hubs(&[HOME]));
+        let backups = take_backups(&mut simulation, &others[2..]);
+        // Only an untrusted member takes over without a node.
+        simulation.partition_hosts(&[HOME, NODE], &others);
+        simulation.restart_host(others[0], StopKind::Kill);
+        simulation.wait_until(|simulation| has_installed_successor(simulation, first_view));
+
+        others[..2].iter().for_each(|&hub| simulation.stop_host(hub, StopKind::Kill));
+        backups.iter().for_each(|(hub, backup)| simulation.restore_disk(*hub, backup));
+        others.iter().for_each(|&hub| simulation.cut_links(HOME, hub));
         simulation.heal_partitions();
-        simulation.restart_host(NODE, StopKind::Kill);
+        others[2..].iter().for_each(|&hub| simulation.start_host(hub));
+        let message = simulation.send_message(&bob, &bob, "late");
         simulation.run_for(SETTLE_TIME * 5);
-        !has_installed_successor(&simulation, last_view)
+        simulation.history().count_handler_runs(message) == 0
     });
 }
 
 #[test]
-fn vote_of_a_restored_member_installs_no_view() {
+fn vote_of_a_restored_member_starts_no_view() {
     assert_rule_is_needed(Rule::VotersAnswerAgain, || {
         let (mut simulation, ..) = start_pair(6);
-        let (first_view, voters) = (get_view(&mut simulation), list_other_hubs(&[HOME]));
+        let (first_view, proposer) = (get_view(&mut simulation), find_backup(&mut simulation));
+        let voters = list_other_hubs(&[HOME, proposer]);
         let limit_voters = |simulation: &mut Simulation, voters: &[Host]| {
             let voters = voters.to_vec();
             simulation.filter_frames(FrameAction::Hold, move |_, receiver, frame| {
                 !voters.contains(&receiver)
                     && matches!(frame, Frame::View(frame)
-                        if matches!(frame.body, ViewBody::Request(ViewRequest::Accept(_))))
+                        if matches!(frame.body, ViewBody::Request(ViewRequest::Promise { .. })))
             });
         };
-        let backup = simulation.take_backup(voters[4]);
-        limit_voters(&mut simulation, &voters[4..]);
-        simulation.restart_host(HOME, StopKind::Kill);
+        let backup = simulation.take_backup(voters[3]);
+        limit_voters(&mut simulation, &voters[3..]);
+        simulation.stop_host(HOME, StopKind::Kill);
         simulation.run_for(Duration::from_millis(400));
-        simulation.restore_disk(voters[4], &backup);
+        simulation.restore_disk(voters[3], &backup);
         limit_voters(&mut simulation, &voters[..2]);
         simulation.run_for(Duration::from_millis(400));
 
-        // Three of six members have the view.
-        !has_installed_successor(&simulation, first_view)
+        // Three of six members have the promise.
+        !has_proposed_successor(&simulation, first_view)
     });
 }
 
 #[test]
 fn deposed_primary_confirms_no_claim() {
-    assert_rule_is_needed(Rule::BackupRefusesLowerView, || {
+    assert_rule_is_needed(Rule::PromiseEndsFeed, || {
         let (mut simulation, _, bob) = start_pair(6);
         deliver_message(&mut simulation, &bob, &bob);
         // The home hub and the node learn nothing of the takeover.
         let isolate_home = |simulation: &mut Simulation, report_action| {
             simulation.set_frame_filter(move |sender, receiver, frame| match frame {
                 Frame::View(frame) if [sender, receiver].contains(&HOME) => match frame.body {
-                    ViewBody::Request(
-                        ViewRequest::StoreReports { .. } | ViewRequest::StoreCounter(_),
-                    )
-                    | ViewBody::Reply(ViewReply::ReportsStored { .. } | ViewReply::Granted) => {
-                        report_action
-                    }
+                    ViewBody::FeedReply(FeedReply::Batches { .. })
+                    | ViewBody::FeedRequest(FeedRequest::Acknowledge { .. }) => report_action,
                     _ => FrameAction::Drop,
                 },
                 _ if (receiver == NODE && sender != HOME)
@@ -686,7 +703,12 @@ fn deposed_primary_confirms_no_claim() {
         };
         let first_view = get_view(&mut simulation);
         isolate_home(&mut simulation, FrameAction::Hold);
-        simulation.wait_until(|simulation| has_installed_successor(simulation, first_view));
+        simulation.run_for(SETTLE_TIME * 4);
+        // Members that keep their former feeds install no view.
+        assert!(
+            has_installed_successor(&simulation, first_view)
+                || mutation::is_removed(Rule::PromiseEndsFeed)
+        );
         isolate_home(&mut simulation, FrameAction::Deliver);
         let message = simulation.send_message(&bob, &bob, "late");
         simulation.run_for(SETTLE_TIME);

@@ -9,8 +9,8 @@ use zoweave_sim::{FrameAction, Host, Simulation, StopKind};
 
 use crate::rollbacks::find_view_hubs;
 use crate::session_log::{
-    HOME, deliver_message, find_backup, get_view, has_installed_successor, list_other_hubs,
-    start_pair,
+    HOME, deliver_message, find_backup, get_view, has_installed_successor, has_proposed_successor,
+    list_other_hubs, start_pair,
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -30,21 +30,21 @@ fn restored_backup_votes_again_while_two_cosigners_are_down() {
     }
 }
 
-/// Lets only `voters` vote, and only `acceptors` accept.
-fn limit_votes(simulation: &mut Simulation, voters: &[Host], acceptors: &[Host]) {
-    let (voters, acceptors) = (voters.to_vec(), acceptors.to_vec());
+/// Lets only `voters` grant a pre-vote, and only `promisers` a promise.
+fn limit_votes(simulation: &mut Simulation, voters: &[Host], promisers: &[Host]) {
+    let (voters, promisers) = (voters.to_vec(), promisers.to_vec());
     simulation.filter_frames(FrameAction::Hold, move |_, receiver, frame| {
         let Frame::View(frame) = frame else { return false };
         match frame.body {
             ViewBody::Request(ViewRequest::PreVote) => !voters.contains(&receiver),
-            ViewBody::Request(ViewRequest::Accept(_)) => !acceptors.contains(&receiver),
+            ViewBody::Request(ViewRequest::Promise { .. }) => !promisers.contains(&receiver),
             _ => false,
         }
     });
 }
 
 #[test]
-fn vote_that_a_catch_up_has_missed_installs_no_view() {
+fn vote_that_a_catch_up_has_missed_starts_no_view() {
     assert_rule_is_needed(Rule::CatchUpRequiresRepeatedVote, || {
         let (mut simulation, ..) = start_pair(6);
         simulation.prevent_failover();
@@ -63,8 +63,8 @@ fn vote_that_a_catch_up_has_missed_installs_no_view() {
         limit_votes(&mut simulation, voters, &voters[..2]);
         simulation.run_for(SECOND / 16);
 
-        // Three of six members have the view.
-        !has_installed_successor(&simulation, first_view)
+        // Three of six members have the promise.
+        !has_proposed_successor(&simulation, first_view)
     });
 }
 
@@ -80,7 +80,7 @@ fn distant_group_replaces_its_paused_primary_without_a_repeated_vote() {
     let fault_free_latency = deliver_message(&mut simulation, &bob, &bob);
     simulation.pause_host(HOME);
 
-    // The pre-vote, the promise, the backup's log, the acceptance, the login and its round.
+    // The pre-vote, the promise, the log, its install, the login and its round.
     let latency = deliver_message(&mut simulation, &bob, &bob);
     assert!(has_installed_successor(&simulation, first_view));
     assert!(
@@ -104,7 +104,7 @@ fn slow_disks_cause_no_view_change_and_prevent_none() {
 }
 
 #[test]
-fn slow_syncs_do_not_delay_the_replacement_of_a_paused_backup() {
+fn paused_backup_delays_no_message_after_slow_syncs() {
     let (mut simulation, _, bob) = start_pair(6);
     let sync_latency =
         std::mem::replace(&mut simulation.timing_mut().sync_latency, SECOND..=SECOND);
@@ -113,8 +113,7 @@ fn slow_syncs_do_not_delay_the_replacement_of_a_paused_backup() {
     simulation.run_for(2 * SECOND);
     let backup = find_backup(&mut simulation);
     simulation.pause_host(backup);
-    simulation.run_for(SECOND * 5 / 4);
-    assert_ne!(find_backup(&mut simulation), backup);
+    assert!(deliver_message(&mut simulation, &bob, &bob) < SECOND / 10);
 }
 
 #[test]

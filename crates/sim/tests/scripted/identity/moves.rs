@@ -388,7 +388,7 @@ fn recorded_move_that_no_hub_has_seen_is_asked_for_once() {
 #[test]
 fn power_loss_of_a_former_hub_that_is_the_backup_delays_mail_by_one_suspicion_timeout() {
     let (mut simulation, alice, bob) = start_with_agents();
-    crate::session_log::select_as_backup(&mut simulation, 2, 0);
+    crate::session_log::select_backup(&mut simulation, 2, 0, true);
     move_agent(&mut simulation, &alice, 2);
     simulation.stop_host(HUB, StopKind::PowerLoss);
 
@@ -402,7 +402,7 @@ fn power_loss_of_a_former_hub_that_is_the_backup_delays_mail_by_one_suspicion_ti
 #[test]
 fn power_loss_of_the_former_hub_delays_no_lookup() {
     let (mut simulation, alice, bob) = start_with_agents();
-    crate::session_log::exclude_as_backup(&mut simulation, 2, 0);
+    crate::session_log::select_backup(&mut simulation, 2, 0, false);
     move_agent(&mut simulation, &alice, 2);
     simulation.stop_host(HUB, StopKind::PowerLoss);
 

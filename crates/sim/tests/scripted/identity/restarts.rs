@@ -120,11 +120,26 @@ fn crash_of_node_and_hub_together_is_not_a_restore() {
 }
 
 #[test]
-fn crash_of_a_node_whose_entry_is_lost_is_unconfirmed() {
+fn crash_of_every_host_and_a_wipe_of_the_home_hub_is_not_a_restore() {
     let (mut simulation, alice, bob) = start_with_agents();
     let task = open_task(&mut simulation, &bob, &alice);
     simulation.hosts().for_each(|host| simulation.stop_host(host, StopKind::Kill));
     simulation.restore_disk(HUB, &Backup::default());
+    simulation.start_stopped_hosts();
+
+    assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).fence, 0);
+    assert!(!is_task_ended(&mut simulation, &alice, task));
+}
+
+#[test]
+fn crash_of_a_node_whose_entry_is_lost_is_unconfirmed() {
+    let (mut simulation, alice, bob) = start_with_agents();
+    let task = open_task(&mut simulation, &bob, &alice);
+    // The hub must not see the link close, since it would then store the final version.
+    simulation.isolate_host(NODE);
+    simulation.stop_host(NODE, StopKind::PowerLoss);
+    simulation.lose_session_log(0);
+    simulation.heal_partitions();
     simulation.start_stopped_hosts();
 
     assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).fence, 1);

@@ -43,11 +43,8 @@ fn spread_forgery(simulation: &mut Simulation, alice: &Agent, forge: fn(&mut Age
         simulation.run_for(SECOND);
     }
     assert_eq!(receivers.borrow().len(), 5);
-    // The backup's restart loses the session log, so that the records decide the next attach.
-    let backup = simulation.get_hub_status(ALICE_HUB).views[0].view.unwrap().backup;
-    let backup = Host::Hub(simulation.federation().get_index(backup).unwrap());
-    simulation.restart_host(backup, StopKind::Kill);
-    simulation.restore_host(HOME, &Backup::default());
+    // The records then decide the next attach.
+    simulation.lose_session_log(ALICE_HUB);
     simulation.run_for(SECOND);
 }
 
