@@ -58,7 +58,7 @@ fn frequent_counterexamples_are_found() {
         Rule::HomeHubSignsLast,
         Rule::HomeHubCatchesUp,
         Rule::CosignerCatchesUp,
-        Rule::SourceHasLastViewTag,
+        Rule::MajorityConfirmsBatch,
         Rule::ReadQuorumExcludesRecoveringMembers,
         Rule::LoginAfterColdStart,
         Rule::HubConfirmsClaim,
