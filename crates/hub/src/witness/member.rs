@@ -164,6 +164,7 @@ impl Member {
         {
             proposer.discard_notices();
         }
+        proposer.is_returning = is_primary && !was_primary && hub == home;
         if is_primary
             && mutation::is_removed(Rule::NewPrimaryCatchesUp)
             && self.catch_up.state().is_current()

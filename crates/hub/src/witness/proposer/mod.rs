@@ -53,6 +53,9 @@ pub(super) struct Proposer {
     is_current: bool,
     /// Whether it has caught up since the last change of the group or of its primary.
     is_caught_up: bool,
+    /// Set from a failback until the catch-up ends. The acting primary may have witnessed a successor of
+    /// any tip that the home hub signed meanwhile.
+    pub is_returning: bool,
     /// The agents that it serves before it has caught up on all.
     current_agents: HashSet<AgentId>,
     rounds: Rounds,
@@ -77,6 +80,7 @@ impl Proposer {
             has_completed_round: false,
             is_current: false,
             is_caught_up: false,
+            is_returning: false,
             current_agents: HashSet::default(),
             rounds: Rounds::new(context),
             notices: Notices::default(),
@@ -137,6 +141,7 @@ impl Proposer {
         replica: &Replica,
         agent: AgentId,
     ) -> Option<Notice> {
+        (!self.is_returning || self.is_current_for(agent)).then_some(())?;
         let notice = self.notices.get_notice(context, agent)?;
         // A stored notice can predate an event or a cold start.
         let Role::Acting(acting) = &self.role else { return Some(notice) };
@@ -169,7 +174,7 @@ impl Proposer {
         replica: &mut Replica,
         quorum: Quorum,
     ) {
-        self.is_caught_up = true;
+        (self.is_caught_up, self.is_returning) = (true, false);
         if quorum == Quorum::Complete {
             self.new_agent_deadline = context.io.now.monotonic + NEW_AGENT_TIMEOUT;
         }

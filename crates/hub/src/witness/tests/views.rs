@@ -173,6 +173,24 @@ fn deposed_home_hub_serves_no_notice_for_a_key_that_was_revoked_meanwhile() {
 }
 
 #[test]
+fn returning_home_hub_withholds_a_notice_that_it_signed_while_deposed() {
+    let (mut network, mut agent, _) = Network::start_with_agent();
+    network.install_view(&ALL_HUBS, FIRST_VIEW, 1);
+    assert_eq!(network.request_notice_tip(agent.id), Some(agent.tip()));
+    network.hold_frames(|_, receiver, _| receiver == 0);
+    agent.append_event(RotationKind::Ordinary);
+    network.show_events(1, &agent.log);
+    network.run_until_settled();
+    network.discard_held_frames();
+
+    network.hold_frames(|_, receiver, _| receiver == 0);
+    network.install_view(&ALL_HUBS, FIRST_VIEW + 1, 0);
+    assert_eq!(network.get_notice_tip(0, agent.id), None);
+    network.release_frames();
+    assert_eq!(network.request_notice_tip(agent.id), Some(agent.tip()));
+}
+
+#[test]
 fn cosigner_cannot_certify_itself_as_the_primary() {
     assert_rule_is_needed(Rule::ActingPrimaryIsCertified, || {
         let (mut network, agent, _) = Network::start_with_agent();
