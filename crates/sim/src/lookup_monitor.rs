@@ -19,7 +19,7 @@ pub(crate) struct LookupMonitor {
     /// The same when each of the client's open queries was sent, by connection and tag.
     queries: BTreeMap<(u64, u64), u32>,
     /// By hub and connection, the notices that it has listed and not withdrawn, with their expiries.
-    popular_notices: BTreeMap<(usize, u64), BTreeMap<AgentId, (Notice, Instant)>>,
+    popular_notices: BTreeMap<(usize, u64), BTreeMap<AgentId, (Notice, u32, Instant)>>,
     /// The latest hub that proposed as an acting primary, and the home hub of that group.
     pub acting_primary: Option<(usize, HubId)>,
 }
@@ -43,8 +43,14 @@ impl LookupMonitor {
             Frame::Lookup(LookupFrame::PopularAgents(agents)) => {
                 for PopularAgent { credentials: Credentials { notice, .. }, lifetime_ms } in agents
                 {
-                    let entry =
-                        (notice.clone(), now + Duration::from_millis((*lifetime_ms).into()));
+                    // The check of P1 decides about a notice that is already outdated when it is sent.
+                    let signed_tip = self.signed_tips.get(&(notice.home(), notice.agent)).copied();
+                    let known_tip = signed_tip.unwrap_or(0).max(notice.tip.sequence_number);
+                    let entry = (
+                        notice.clone(),
+                        known_tip,
+                        now + Duration::from_millis((*lifetime_ms).into()),
+                    );
                     self.popular_notices.entry(key).or_default().insert(notice.agent, entry);
                 }
             }
@@ -54,9 +60,11 @@ impl LookupMonitor {
             }
             _ => {}
         }
-        for (&agent, (notice, expires_at)) in self.popular_notices.get(&key).into_iter().flatten() {
+        for (&agent, (notice, known_tip, expires_at)) in
+            self.popular_notices.get(&key).into_iter().flatten()
+        {
             let signed_tip = self.signed_tips.get(&(notice.home(), agent)).copied().unwrap_or(0);
-            if now < *expires_at && notice.tip.sequence_number < signed_tip {
+            if now < *expires_at && *known_tip < signed_tip {
                 let sequence_number = notice.tip.sequence_number;
                 record(Observation::OutdatedNoticeListed { hub, agent, sequence_number });
             }

@@ -116,6 +116,7 @@ define_actions! {
     restore_node_and_view     [  0,  10,  15,   0,   0,  10,   0,   0,  55,   0,  20,   0],
     hold_view_requests        [  5,  10,  15,   0,   0,  10,   0,   0,  60,  30,  40,  55],
     hold_node_frames          [  0,  15,  10,   0,   0,  10,   0,   0,  10,  20,  70,   0],
+    restore_view_hub          [  0,  10,  10,   0,   0,  10,   0,   0,  15,   0,  30,   0],
     lose_session_log          [  0,  10,  10,   0,   0,  10,   0,   0,  15,   0,  70,   0],
     exceed_claim_quota        [  0,   0,   0,   0,   0,   0,   0,   0,   0,   0,  15,   0],
     falsify_member_state      [  5,  10,   5,   0,   0,  10,   0,   0,  15,  10,   0,   0],

@@ -12,7 +12,7 @@ use zoweave_protocol::{Frame, HubId};
 use super::Driver;
 use super::faults::Repair;
 use crate::network::FilterKey;
-use crate::{FrameAction, Host, LogFact, Observation};
+use crate::{FrameAction, Host, LogFact, Observation, StopKind};
 
 impl Driver {
     pub(super) fn stop_view_hubs(&mut self) {
@@ -64,22 +64,28 @@ impl Driver {
         }
     }
 
-    /// Restores one hub of a view while the other restarts. Half of the time it restores a majority too.
-    pub(super) fn lose_session_log(&mut self) {
+    /// Restores one hub of a view while the other restarts.
+    pub(super) fn restore_view_hub(&mut self) {
         let (_, mut hubs) = self.choose_view();
         hubs.shuffle(&mut self.rng);
         let backup = self.choose_backup(hubs[0]);
         self.restore_host(hubs[0], &backup);
         self.stop_host(hubs[1]);
-        if self.rng.random() {
-            let mut members = self.list_members(hubs[0]);
-            let other_count = members.len() / 2;
-            members.retain(|&hub| hub != hubs[0]);
-            members.shuffle(&mut self.rng);
-            for &hub in &members[..other_count] {
-                self.restore_host_to_index(hub, backup.history_length);
+    }
+
+    /// Wipes a majority of a node's group, often after that node has lost power or was restored.
+    pub(super) fn lose_session_log(&mut self) {
+        let node = self.choose_node();
+        let Some(home) = self.find_home(node) else { return };
+        if self.rng.random_ratio(2, 3) {
+            let backup = self.choose_backup(Host::Node(node));
+            self.simulation.request_stop(Host::Node(node), StopKind::PowerLoss);
+            match self.rng.random() {
+                true => self.restore_host(Host::Node(node), &backup),
+                false => self.stop_host(Host::Node(node)),
             }
         }
+        self.simulation.lose_session_log(home);
     }
 
     /// Stalls a node's link at its next report, receipt or login, so that a crash loses that frame.
@@ -180,26 +186,21 @@ impl Driver {
         self.schedule_repair(1, Repair::RemoveFilter(FilterKey::MemberState));
     }
 
-    /// Returns the members of the group of `home`.
-    fn list_members(&self, home: Host) -> Vec<Host> {
-        let (Host::Hub(home), federation) = (home, self.simulation.federation()) else {
-            return Vec::new();
-        };
-        let members = federation
-            .get_group(self.simulation.hub_id(home))
-            .into_iter()
-            .flat_map(|group| group.members());
-        members.filter_map(|hub| federation.get_index(hub)).map(Host::Hub).collect()
+    /// Returns the home hub of the group in which `node` attached last.
+    fn find_home(&self, node: usize) -> Option<usize> {
+        let mut observations = self.simulation.history().observations().rev();
+        let home = observations.find_map(|observation| match *observation {
+            Observation::Attached { node: attached, home, .. } if attached == node => Some(home),
+            _ => None,
+        });
+        self.simulation.federation().get_index(home?)
     }
 
     /// Returns a node, and the primary and the backup of the group in which it attached last.
     fn choose_view(&mut self) -> (Host, [Host; 2]) {
         let node = self.choose_node();
         let (history, federation) = (self.simulation.history(), self.simulation.federation());
-        let group = history.observations().rev().find_map(|observation| match *observation {
-            Observation::Attached { node: attached, home, .. } if attached == node => Some(home),
-            _ => None,
-        });
+        let group = self.find_home(node).map(|home| self.simulation.hub_id(home));
         let to_host = |hub: HubId| Host::Hub(federation.get_index(hub).unwrap_or(0));
         let hubs = history.observations().rev().find_map(|observation| match *observation {
             Observation::Log { fact: LogFact::ViewProposed { home, view, .. }, .. } => {
