@@ -170,7 +170,7 @@ has a successor that checks the same promise under the same faults. All are in `
 | `former_backups_obsolete_entry_causes_no_second_recovery` | `absent_members_obsolete_entry_causes_no_second_recovery` | |
 | `restored_voters_do_not_elect_a_former_backup` | `restored_voters_do_not_follow_a_deposed_primary` | Trust alone now prevents that election, so the catch-up needed another counterexample. |
 | `vote_of_a_restored_member_installs_no_view`, `vote_that_a_catch_up_has_missed_installs_no_view` | `..._starts_no_view` | The vote is the promise, since `Accept` is gone. |
-| `rollback_counter_goes_beyond_a_majority_only_while_one_of_it_is_silent` | `batch_goes_to_the_slowest_follower_at_once_only_while_another_is_silent` | |
+| `rollback_counter_goes_beyond_a_majority_only_while_one_of_it_is_silent` | `batch_goes_to_the_slowest_follower_at_once_only_while_two_others_are_silent` | |
 | `acting_primary_whose_own_group_has_no_majority_is_replaced` | `acting_primary_whose_own_group_has_no_majority_keeps_serving` | 3 s instead of 45 |
 | `backup_refuses_entries_beyond_the_groups_quota`, `backup_without_space_keeps_no_claims_beyond_the_groups_quota` | `follower_...` | They read the follower's disk. |
 | `backup_without_space_keeps_no_removed_entries_beyond_the_groups_quota` | The two above | No hub keeps removed entries any more. |

@@ -12,14 +12,17 @@ use zoweave_protocol::{AgentId, Credentials, Frame, HubId, Instant, Notice};
 use crate::network::Path;
 use crate::{Host, Observation};
 
+/// With the highest tip that was signed when it was listed, and its expiry.
+type PopularNotice = (Notice, u32, Instant);
+
 #[derive(Default)]
 pub(crate) struct LookupMonitor {
     /// The sequence number of each agent's highest notice, by home hub.
     signed_tips: BTreeMap<(HubId, AgentId), u32>,
     /// The same when each of the client's open queries was sent, by connection and tag.
     queries: BTreeMap<(u64, u64), u32>,
-    /// By hub and connection, the notices that it has listed and not withdrawn, with their expiries.
-    popular_notices: BTreeMap<(usize, u64), BTreeMap<AgentId, (Notice, u32, Instant)>>,
+    /// By hub and connection, the notices that it has listed and not withdrawn.
+    popular_notices: BTreeMap<(usize, u64), BTreeMap<AgentId, PopularNotice>>,
     /// The latest hub that proposed as an acting primary, and the home hub of that group.
     pub acting_primary: Option<(usize, HubId)>,
 }

@@ -25,9 +25,12 @@ fn deliver_message(simulation: &mut Simulation, sender: &Agent, recipient: &Agen
 }
 
 #[test]
-fn batch_goes_to_the_slowest_follower_at_once_only_while_another_is_silent() {
-    for (silent_count, expected_count) in [(0, 4), (1, 5), (2, 5)] {
-        let (mut simulation, ..) = start_pair();
+fn batch_goes_to_the_slowest_follower_at_once_only_while_two_others_are_silent() {
+    for (silent_count, expected_count) in [(0, 4), (1, 4), (2, 5)] {
+        let (mut simulation, _, bob) = start_pair();
+        simulation.add_round_trip(Host::Hub(1), Host::Hub(5), Duration::from_millis(40));
+        (0..10).for_each(|_| deliver_message(&mut simulation, &bob, &bob));
+        simulation.run_for(Duration::from_secs(3));
         let (recorder, receivers) = mpsc::channel();
         let (mut silent_members, mut counted_index) = (BTreeSet::new(), None);
         simulation.set_frame_filter(move |sender, receiver, frame| match frame {
