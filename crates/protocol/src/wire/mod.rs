@@ -115,6 +115,8 @@ impl Frame {
             Self::Relay(RelayFrame::Transfer(_) | RelayFrame::Probe(_)) | Self::Directory(_) => {
                 Lane::Bulk
             }
+            // The hub refuses the transfers that it overtakes.
+            Self::Session(SessionFrame::Leave) => Lane::Bulk,
             Self::Relay(RelayFrame::BackgroundTransfer(_)) => Lane::Background,
             Self::Group(frame) if frame.is_background() => Lane::Background,
             _ => Lane::Control,
