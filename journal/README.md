@@ -125,6 +125,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [store-fixtures](store-fixtures.md) | Fixtures that test an upgrade, and not a restore |
 | [two-checkers](two-checkers.md) | Why the simulator and the lab keep their own checkers |
 | [lab](lab.md) | Checking the promises on real processes |
+| [lab-areas-and-phases](lab-areas-and-phases.md) | Areas, the table of where the time goes, and slow disks and CPUs |
 | [fleet-runs](fleet-runs.md) | What runs on separate machines found |
 | [independent-audit](independent-audit.md) | A black-box check, written from the docs |
 | [replaced-tests](replaced-tests.md) | An independent review of the tests that failover and the quorum log replaced |
