@@ -72,6 +72,8 @@ pub(crate) enum MessagingInput<'a> {
 impl Messaging {
     pub(crate) fn start(context: &mut Context) -> Self {
         Outbox::enable_clock_check(context);
+        // A response costs a sync and a round trip, so it must have the pages of all that a step receives.
+        context.io.budget.mark_urgent(tasks::READ_JOB);
         let pipeline = Pipeline {
             outbox: Outbox::load(&context.io.store),
             inbox: Inbox::load(&context.io.store, context.io.now.monotonic),

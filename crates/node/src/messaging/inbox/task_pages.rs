@@ -308,6 +308,9 @@ impl PageBuilder<'_, '_, '_> {
         message: &InboxMessage,
         is_unfinished: bool,
     ) -> Result<Option<Box<Notice>>, Obstacle> {
+        if self.services.get_terminal_reason(key.agent).is_some() {
+            return Err(Obstacle::Lost);
+        }
         if !self.services.is_active(key.agent) {
             self.services.identity.prioritize_attach(key.agent);
             return Err(Obstacle::Delay(RETRY_DELAY));

@@ -102,7 +102,10 @@ impl Backlog {
     /// Sends the task's unclaimed and future updates to its transcript's readers, or else to consumers.
     pub fn route_task(&mut self, services: &mut Services, stream: TaskStream, has_readers: bool) {
         let mut transcript = Transcript::load(services.store(), stream.key());
-        if transcript.header.has_readers != has_readers {
+        // The request of a deleted task can return from the dead letters.
+        if transcript.header.has_readers != has_readers
+            && Transcript::exists(services.store(), transcript.key)
+        {
             transcript.header.has_readers = has_readers;
             transcript.discard_inputs();
             transcript.save(services.store_mut());
