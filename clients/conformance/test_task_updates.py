@@ -42,7 +42,13 @@ class RemoteTask:
         return self.get_details().get("reason") or self.get_details()["result"]["payload"]["text"]
 
     def wait_for_question(self, text: str) -> None:
-        wait_until(lambda: self.get_details().get("question", {}).get("payload") == {"text": text})
+        try:
+            wait_until(
+                lambda: self.get_details().get("question", {}).get("payload") == {"text": text}
+            )
+        except AssertionError as error:
+            error.add_note(f"the task is {self.get_details()}")
+            raise
 
     def get_outcome(self, message_id: str) -> Any:
         return self.node.call_api("GET", f"/v1/agents/{self.agent}/messages/{message_id}/outcome")

@@ -140,7 +140,15 @@ def test_writer_waits_for_a_reader_that_is_far_behind(
     assert (task.get_details()["entry_count"], len(bob.records["written"])) == (17, 17)
     reader = start_driver("alice", alice_node.environment)
     assert reader.run_command("read_transcript", task_id=task.id) is None
-    assert [entry[2] for entry in reader.records["entry"]] == [1 << 20] * 40 + ["done"]
+    assert [entry[2] for entry in reader.records["entry"]] == [1 << 20] * 40 + ["end", "done"]
+
+
+def test_result_does_not_wait_for_the_reader_of_the_last_chunk(
+    bob: Driver, alice_node: Node
+) -> None:
+    bob.start_server()
+    task = open_task(alice_node, bob.address, "overflow", use_transcript=True)
+    assert (task.wait_for_result(), task.get_details()["entry_count"]) == ("done", 17 + 2)
 
 
 def test_waiting_for_the_result_does_not_stop_the_writer(alice: Driver, bob: Driver) -> None:

@@ -162,10 +162,17 @@ async def handle_task(
                     await task.send_update("|")
                     await resumed.wait()
             return "done"
-        case "flood":
-            for index in range(40):
+        case {"rate": rate, "count": count}:
+            start = time.time()
+            for index in range(count):
+                await asyncio.sleep(start + index / rate - time.time())
+                await task.write(f"{start + index / rate},")
+            return "done"
+        case "flood" | "overflow":
+            for index in range(40 if request.payload == "flood" else 17):
                 await task.write("x" * (1 << 20))
                 records.print_record("written", index)
+            await task.write("end")
             return "done"
         case "ask" | "listen":
             await task.send_update(

@@ -158,10 +158,17 @@ def handle_task(agent: zoweave.Agent, request: zoweave.Message, task: zoweave.Ta
                     task.send_update("|")
                     resumed.wait()
             return "done"
-        case "flood":
-            for index in range(40):
+        case {"rate": rate, "count": count}:
+            start = time.time()
+            for index in range(count):
+                time.sleep(max(start + index / rate - time.time(), 0))
+                task.write(f"{start + index / rate},")
+            return "done"
+        case "flood" | "overflow":
+            for index in range(40 if request.payload == "flood" else 17):
                 task.write("x" * (1 << 20))
                 records.print_record("written", index)
+            task.write("end")
             return "done"
         case "ask" | "listen":
             task.send_update(

@@ -2,6 +2,7 @@
 
 import { once } from "node:events";
 import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import {
   ApiError,
@@ -17,6 +18,7 @@ import {
 
 type Payload = { text?: string; json?: unknown; base64?: string };
 type Call = { to: string; text: string; is_task: boolean; headers?: Record<string, string> };
+type Tokens = { rate: number; count: number };
 type Command =
   | {
       command: "serve";
@@ -199,6 +201,7 @@ async function handleMessage(message: Message): Promise<unknown> {
 async function handleTask(request: Message, task: Task): Promise<unknown> {
   recordStart(request);
   if (Number.isInteger(Number(request.payload))) return request.payload;
+  if (typeof request.payload === "object") return writeTokens(task, request.payload as Tokens);
   switch (request.payload) {
     case "oversized":
       return "x".repeat((16 << 20) + 1);
@@ -214,10 +217,12 @@ async function handleTask(request: Message, task: Task): Promise<unknown> {
       }
       return "done";
     case "flood":
-      for (let index = 0; index < 40; index++) {
+    case "overflow":
+      for (let index = 0; index < (request.payload === "flood" ? 40 : 17); index++) {
         await task.write("x".repeat(1 << 20));
         printRecord("written", index);
       }
+      await task.write("end");
       return "done";
     case "ask":
     case "listen": {
@@ -260,6 +265,16 @@ async function handleTask(request: Message, task: Task): Promise<unknown> {
     default:
       throw new Error("requested failure");
   }
+}
+
+async function writeTokens(task: Task, { rate, count }: Tokens): Promise<string> {
+  const startMs = Date.now();
+  for (let index = 0; index < count; index++) {
+    const dueMs = startMs + (1000 * index) / rate;
+    if (dueMs > Date.now()) await sleep(dueMs - Date.now());
+    await task.write(`${dueMs / 1000},`);
+  }
+  return "done";
 }
 
 function decodePayload({ text, json, base64 }: Payload): unknown {

@@ -113,7 +113,9 @@ export class Sender {
   }
 
   async waitUntilEmpty(): Promise<void> {
-    await Promise.all([...this.activeWriters].map((writer) => writer.close()));
+    await Promise.allSettled(
+      [...this.activeWriters].map((writer) => writer.runNow(async () => {})),
+    );
     await this.#batcher.waitUntilEmpty();
   }
 }

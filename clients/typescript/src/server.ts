@@ -136,8 +136,7 @@ export class Server {
       const code = error instanceof ApiError ? error.code : undefined;
       const isInterrupted = task.signal.aborted || (code === "task_ended" && task.hasEnded);
       const reason = code === "too_large" ? code : "handler_error";
-      await task.flush().catch(() => {});
-      if (!task.hasEnded) await task.submitUpdate({ state: "failed", reason }).catch(onError);
+      if (!task.hasEnded) await task.submitFailure(reason).catch(onError);
       if (!isInterrupted) onError(error);
     } finally {
       // A rejection makes the node fail a task that would stay open without a handler.

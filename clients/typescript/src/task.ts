@@ -109,7 +109,7 @@ export class Task {
     const request = { state, payload: encodePayload(payload), reply_to: options.replyTo };
     const submitUpdate = () => this.submitUpdate(request, options);
     await (this.#writer && state !== "canceled"
-      ? this.#writer.runInOrder(submitUpdate)
+      ? this.#writer.runNow(submitUpdate)
       : submitUpdate());
   }
 
@@ -159,6 +159,12 @@ export class Task {
 
   async *[Symbol.asyncIterator](): AsyncGenerator<Message> {
     for (let message; (message = await this.receiveUpdate());) yield message;
+  }
+
+  /** @internal Sends the written chunks first, unless that fails. */
+  async submitFailure(reason: string): Promise<void> {
+    await this.#writer?.runNow(async () => {}).catch(() => {});
+    await this.submitUpdate({ state: "failed", reason });
   }
 
   /** @internal Returns the id of the update's message. */

@@ -26,7 +26,8 @@ export class ChunkWriter {
   /** The updates that may be unread. */
   readonly #unread: { id: string; length: number }[] = [];
   #unreadLength = 0;
-  #isClosing = false;
+  /** The waiting calls for which the earlier batches are sent at once. */
+  #urgentCount = 0;
   #stopWaiting?: () => void;
 
   constructor(
@@ -64,11 +65,11 @@ export class ChunkWriter {
     return new Promise((resolve) => this.#queue.push(() => resolve(startCall())));
   }
 
-  /** Sends the remaining chunks, however much the peer has left unread. */
-  async close(): Promise<void> {
-    this.#isClosing = true;
+  /** As `runInOrder`, however much the peer has left unread. */
+  runNow<T>(call: () => Promise<T>): Promise<T> {
+    this.#urgentCount++;
     this.#stopWaiting?.();
-    await this.#sending;
+    return this.runInOrder(call).finally(() => this.#urgentCount--);
   }
 
   async #sendBatches(): Promise<void> {
@@ -89,9 +90,12 @@ export class ChunkWriter {
   }
 
   async #sendBatch(batch: Batch): Promise<void> {
-    const delayMs = this.#nextSendTime - performance.now();
-    if (this.#queue.length === 1 && delayMs > 0) await sleep(delayMs);
-    if (this.#unreadLength > WINDOW_LENGTH && !this.#isClosing) await this.#waitForReader();
+    if (!this.#urgentCount) {
+      await new Promise<void>((resolve) => {
+        this.#stopWaiting = resolve;
+        void this.#waitUntilDue().then(resolve);
+      });
+    }
     this.#queue.shift();
     const [{ chunks }, startTime] = [batch, performance.now()];
     const payload =
@@ -105,16 +109,16 @@ export class ChunkWriter {
     this.#unreadLength += length;
   }
 
-  /** An update stays pending until it is read. Waits until half of the window is free. */
-  async #waitForReader(): Promise<void> {
-    let id = "";
-    while (this.#unreadLength > WINDOW_LENGTH / 2) {
-      const update = this.#unread.shift()!;
-      [id, this.#unreadLength] = [update.id, this.#unreadLength - update.length];
+  async #waitUntilDue(): Promise<void> {
+    let awaitedId;
+    // An update stays pending until it is read. The awaited one frees half of the window.
+    const maxLength = this.#unreadLength > WINDOW_LENGTH ? WINDOW_LENGTH / 2 : Infinity;
+    while (this.#unreadLength > maxLength) {
+      const { id, length } = this.#unread.shift()!;
+      [awaitedId, this.#unreadLength] = [id, this.#unreadLength - length];
     }
-    await new Promise<unknown>((resolve) => {
-      this.#stopWaiting = () => resolve(undefined);
-      void this.waitForOutcome(id).then(resolve);
-    });
+    const delayMs = this.#nextSendTime - performance.now();
+    if (this.#queue.length === 1 && delayMs > 0) await sleep(delayMs);
+    if (awaitedId) await this.waitForOutcome(awaitedId);
   }
 }

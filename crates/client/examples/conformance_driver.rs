@@ -1,6 +1,6 @@
 //! The Rust client's driver for the conformance suite, whose README defines the commands.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use futures_util::future::{join_all, try_join_all};
 use futures_util::{FutureExt, TryFutureExt};
@@ -88,6 +88,12 @@ struct Call {
     is_task: bool,
     #[serde(default)]
     headers: Headers,
+}
+
+#[derive(Deserialize)]
+struct Tokens {
+    rate: u32,
+    count: u64,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -313,6 +319,14 @@ async fn handle_task(
     record_start(&request);
     match request.payload.as_text().unwrap_or_default() {
         text if text.parse::<u32>().is_ok() => Ok(request.payload),
+        _ if let Ok(Tokens { rate, count }) = request.payload.parse_json() => {
+            let (start, start_time) = (Instant::now(), UNIX_EPOCH.elapsed()?);
+            for offset in (0..count).map(|index| Duration::from_secs(index) / rate) {
+                tokio::time::sleep_until((start + offset).into()).await;
+                task.write(format!("{},", (start_time + offset).as_secs_f64())).await?;
+            }
+            Ok("done".into())
+        }
         "oversized" => Ok("x".repeat((16 << 20) + 1).into()),
         "stream" => {
             let send_update =
@@ -330,11 +344,12 @@ async fn handle_task(
             }
             Ok("done".into())
         }
-        "flood" => {
-            for index in 0..40 {
+        name @ ("flood" | "overflow") => {
+            for index in 0..if name == "flood" { 40 } else { 17 } {
                 task.write("x".repeat(1 << 20)).await?;
                 print_record("written", json!(index));
             }
+            task.write("end").await?;
             Ok("done".into())
         }
         text @ ("ask" | "listen") => {

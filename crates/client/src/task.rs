@@ -152,7 +152,7 @@ impl Task {
         let submit_change = move || task.submit_change(request);
         let change = match is_cancellation {
             true => future::ready(Ok(submit_change())).left_future(),
-            false => self.0.writer.run_in_order(submit_change).right_future(),
+            false => self.0.writer.run_in_order(true, submit_change).right_future(),
         };
         async { change.await?.await.map(drop) }
     }
@@ -170,7 +170,7 @@ impl Task {
 
     /// Waits until all written chunks are durable.
     pub async fn flush(&self) -> Result<()> {
-        self.0.writer.run_in_order(|| ()).await
+        self.0.writer.run_in_order(false, || ()).await
     }
 
     pub async fn cancel(&self) -> Result<()> {

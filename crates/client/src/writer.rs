@@ -20,7 +20,11 @@ const INTERVAL_FACTOR: u32 = 4;
 const MAX_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
-pub(crate) struct ChunkWriter(Mutex<State>);
+pub(crate) struct ChunkWriter {
+    state: Mutex<State>,
+    /// How many queued calls have the earlier batches sent at once.
+    urgent_count: watch::Sender<usize>,
+}
 
 #[derive(Default)]
 struct State {
@@ -38,7 +42,10 @@ struct State {
 enum Item {
     Batch(PayloadFormat, Vec<u8>),
     /// Starts a call that must follow the batches before it.
-    Call(Box<dyn FnOnce(Result<()>) + Send>),
+    Call {
+        start: Box<dyn FnOnce(Result<()>) + Send>,
+        is_urgent: bool,
+    },
 }
 
 impl ChunkWriter {
@@ -50,7 +57,7 @@ impl ChunkWriter {
             )
             .into());
         }
-        let state = &mut *lock_mutex(&self.0);
+        let state = &mut *lock_mutex(&self.state);
         state.error.clone().map_or(Ok(()), Err)?;
         match state.queue.back_mut() {
             _ if chunk.bytes.is_empty() => return Ok(false),
@@ -70,16 +77,19 @@ impl ChunkWriter {
         Ok(state.unsent_bytes >= MAX_MERGED_BYTES)
     }
 
-    /// Calls `start` once the earlier chunks are durable, and before any later one is sent.
+    /// Calls `start` once the earlier chunks are durable, and before any later one is sent. With
+    /// `is_urgent`, they are sent however much the peer has left unread.
     pub fn run_in_order<T: Send + 'static, F: FnOnce() -> T + Send + 'static>(
         &self,
+        is_urgent: bool,
         start: F,
     ) -> impl Future<Output = Result<T>> + use<T, F> {
         let (sender, receiver) = oneshot::channel();
         let call = move |result: Result<()>| drop(sender.send(result.map(|()| start())));
-        let mut state = lock_mutex(&self.0);
+        let mut state = lock_mutex(&self.state);
         if state.is_sending {
-            state.queue.push_back(Item::Call(Box::new(call)));
+            state.queue.push_back(Item::Call { start: Box::new(call), is_urgent });
+            self.urgent_count.send_modify(|count| *count += usize::from(is_urgent));
         } else {
             call(state.error.clone().map_or(Ok(()), Err));
         }
@@ -88,25 +98,31 @@ impl ChunkWriter {
 
     /// `closing` changes when the agent closes, which waits until it is dropped.
     async fn send_batches(&self, task: &Task, mut closing: watch::Receiver<()>) {
-        let mut is_closing = false;
+        let (mut is_closing, mut urgent_count) = (false, self.urgent_count.subscribe());
         while let Some((send_time, awaited_id)) = self.prepare_batch() {
-            if let Some(time) = send_time {
-                tokio::time::sleep_until(time).await;
-            }
-            if let Some(id) = awaited_id.filter(|_| !is_closing) {
+            let wait_until_due = async {
+                if let Some(time) = send_time.filter(|time| *time > Instant::now()) {
+                    tokio::time::sleep_until(time).await;
+                }
+                if let Some(id) = awaited_id {
+                    let _ = task.agent().wait_for_outcome(id).await;
+                }
+            };
+            if !is_closing {
                 tokio::select! {
-                    _ = task.agent().wait_for_outcome(id) => {}
+                    () = wait_until_due => {}
+                    () = async { drop(urgent_count.wait_for(|count| *count > 0).await) } => {}
                     _ = closing.changed() => is_closing = true,
                 }
             }
-            let Some(Item::Batch(format, bytes)) = lock_mutex(&self.0).queue.pop_front() else {
+            let Some(Item::Batch(format, bytes)) = lock_mutex(&self.state).queue.pop_front() else {
                 continue;
             };
             let (size_bytes, start_time) = (bytes.len(), Instant::now());
             let payload = Payload { format, content_type: None, bytes: bytes.into() };
             let result =
                 task.submit_change(UpdateTaskRequest { payload, ..Default::default() }).await;
-            let state = &mut *lock_mutex(&self.0);
+            let state = &mut *lock_mutex(&self.state);
             state.unsent_bytes -= size_bytes;
             state.next_send_time =
                 Some(start_time + (INTERVAL_FACTOR * start_time.elapsed()).min(MAX_INTERVAL));
@@ -123,13 +139,14 @@ impl ChunkWriter {
     /// Starts the calls before the next batch. Returns the time before which that is not sent, and the
     /// update that the peer must read first, which frees half of the window.
     fn prepare_batch(&self) -> Option<(Option<Instant>, Option<MessageId>)> {
-        let state = &mut *lock_mutex(&self.0);
+        let state = &mut *lock_mutex(&self.state);
         let has_failed = state.error.is_some();
         while let Some(item) =
-            state.queue.pop_front_if(|item| has_failed || matches!(item, Item::Call(_)))
+            state.queue.pop_front_if(|item| has_failed || matches!(item, Item::Call { .. }))
         {
-            if let Item::Call(call) = item {
-                call(state.error.clone().map_or(Ok(()), Err));
+            if let Item::Call { start, is_urgent } = item {
+                self.urgent_count.send_modify(|count| *count -= usize::from(is_urgent));
+                start(state.error.clone().map_or(Ok(()), Err));
             }
         }
         state.is_sending = !state.queue.is_empty();

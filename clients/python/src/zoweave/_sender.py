@@ -95,7 +95,8 @@ class Sender:
         return dict(await self.transport.retry_request("POST", path, body))
 
     async def wait_until_empty(self) -> None:
-        await asyncio.gather(*(writer.close() for writer in self.active_writers))
+        flushes = (writer.flush_now() for writer in self.active_writers)
+        await asyncio.gather(*flushes, return_exceptions=True)
         await self._batcher.wait_until_empty()
 
 

@@ -162,7 +162,7 @@ class AsyncServer:
             if not task._has_ended:
                 reason = "too_large" if code == "too_large" else "handler_error"
                 with suppress(ZoweaveError):
-                    await task.flush()
+                    await task._flush_now()
                 with suppress(ZoweaveError):
                     await task._submit_update({"state": "failed", "reason": reason}, {})
 

@@ -101,8 +101,8 @@ class AsyncTask:
         since this handle's previous update.
         """
         request = {"state": state, "payload": encode_payload(payload), "reply_to": reply_to}
-        if self._writer and state != "canceled":
-            await self._writer.flush()
+        if state != "canceled":
+            await self._flush_now()
         await self._submit_update(request, headers or {})
 
     async def write(self, chunk: str | bytes) -> None:
@@ -155,6 +155,10 @@ class AsyncTask:
         if message := await self._read_message("all"):
             return message
         raise StopAsyncIteration
+
+    async def _flush_now(self) -> None:
+        if self._writer:
+            await self._writer.flush_now()
 
     def _schedule_prefetch(self, deadline_ms: int) -> None:
         """The node deletes a task soon after its deadline, but a handle can be read at any time."""

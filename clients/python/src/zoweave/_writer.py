@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -46,8 +47,9 @@ class ChunkWriter:
         # The ids and lengths of the updates that may be unread.
         self._unread: deque[tuple[str, int]] = deque()
         self._unread_length = 0
-        self._is_closing = False
-        self._window_timeout: asyncio.Timeout | None = None
+        # The waiting calls for which the earlier batches are sent at once.
+        self._urgent_count = 0
+        self._interruption: asyncio.Timeout | None = None
 
     async def write(self, chunk: str | bytes) -> None:
         if not isinstance(chunk, str | bytes | bytearray | memoryview):
@@ -81,13 +83,16 @@ class ChunkWriter:
         if self._error:
             raise self._error
 
-    async def close(self) -> None:
-        """Sends the remaining chunks, however much the peer has left unread."""
-        self._is_closing = True
-        if self._window_timeout:
-            self._window_timeout.reschedule(0)
-        if self._sending:
-            await asyncio.wait([self._sending])
+    async def flush_now(self) -> None:
+        """As flush, however much the peer has left unread."""
+        self._urgent_count += 1
+        try:
+            if self._interruption:
+                self._interruption.reschedule(0)
+                self._interruption = None
+            await self.flush()
+        finally:
+            self._urgent_count -= 1
 
     async def _send_batches(self) -> None:
         try:
@@ -114,10 +119,13 @@ class ChunkWriter:
             self._active_writers.discard(self)
 
     async def _send_batch(self, batch: _Batch) -> None:
-        if len(self._queue) == 1 and (delay := self._next_send_time - time.monotonic()) > 0:
-            await asyncio.sleep(delay)
-        if self._unread_length > _WINDOW_LENGTH and not self._is_closing:
-            await self._wait_for_reader()
+        if not self._urgent_count:
+            with suppress(TimeoutError):
+                try:
+                    async with asyncio.timeout(None) as self._interruption:
+                        await self._wait_until_due()
+                finally:
+                    self._interruption = None
         self._queue.popleft()
         start_time = time.monotonic()
         message_id = await self._submit_chunk(batch.empty.join(batch.chunks))
@@ -127,15 +135,12 @@ class ChunkWriter:
         self._unread.append((message_id, max(batch.length, _MIN_UPDATE_LENGTH)))
         self._unread_length += self._unread[-1][1]
 
-    async def _wait_for_reader(self) -> None:
-        """An update stays pending until it is read. Waits until half of the window is free."""
-        while self._unread_length > _WINDOW_LENGTH // 2:
-            message_id, length = self._unread.popleft()
-            self._unread_length -= length
-        try:
-            async with asyncio.timeout(None) as self._window_timeout:
-                await self._wait_for_outcome(message_id)
-        except TimeoutError:
-            pass
-        finally:
-            self._window_timeout = None
+    async def _wait_until_due(self) -> None:
+        if len(self._queue) == 1 and (delay := self._next_send_time - time.monotonic()) > 0:
+            await asyncio.sleep(delay)
+        if self._unread_length > _WINDOW_LENGTH:
+            # An update stays pending until it is read. This one frees half of the window.
+            while self._unread_length > _WINDOW_LENGTH // 2:
+                message_id, length = self._unread.popleft()
+                self._unread_length -= length
+            await self._wait_for_outcome(message_id)
