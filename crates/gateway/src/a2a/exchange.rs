@@ -12,7 +12,7 @@ use futures_util::FutureExt;
 use serde_json::Value;
 use sse_stream::Sse;
 use tokio::sync::{mpsc, oneshot};
-use zoweave_client::types::{Failure, Payload, TaskState};
+use zoweave_client::types::{ErrorCode, Failure, Payload, TaskState};
 use zoweave_client::{Error, Result, Task, generate_name};
 use zoweave_types::json::parse_untrusted_json;
 
@@ -24,7 +24,7 @@ use super::failure::{
     is_restore,
 };
 use super::rpc::{Call, Operation, Phase, TaskSnapshot};
-use super::wire::{Frame, Headers, Queue, Request, Response};
+use super::wire::{Frame, Headers, Queue, Request, Response, take_frame};
 
 /// How long a response waits for the marker of its task to become durable.
 const MARKER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -146,23 +146,34 @@ impl Exchange {
         self.carrier = Some(carrier.clone());
         // `next_index` is absent before the stream's start, and after a gap in it.
         let (mut is_connected, mut next_index) = (true, None);
+        let (mut frames, mut update_state) = (Bytes::new(), None);
         loop {
-            let update = tokio::select! {
-                update = carrier.receive_update() => update?.ok_or(Error::Failed(OUTCOME_UNKNOWN))?,
-                () = self.wait_for_disconnection(), if is_connected => {
-                    is_connected = false;
-                    self.report_disconnection();
-                    continue;
+            if frames.is_empty() {
+                tokio::select! {
+                    update = carrier.receive_update() => match update {
+                        // The indexes of the events show whether the lost updates had any.
+                        Err(error) if error.code() == Some(ErrorCode::NotFound) => {}
+                        update => {
+                            let update = update?.filter(|update| !update.payload.bytes.is_empty());
+                            let update = update.ok_or(Error::Failed(OUTCOME_UNKNOWN))?;
+                            (update_state, frames) = (update.task_state(), update.payload.bytes);
+                        }
+                    },
+                    () = self.wait_for_disconnection(), if is_connected => {
+                        is_connected = false;
+                        self.report_disconnection();
+                    }
                 }
-            };
-            let frame = match update.payload.parse_json() {
-                Ok(frame) => frame,
-                Err(_) if next_index.is_some() && !update.payload.bytes.is_empty() => {
+                continue;
+            }
+            let frame = match take_frame(&mut frames) {
+                Some(frame) => frame,
+                None if next_index.is_some() => {
                     tracing::warn!("{INVALID_FRAME_ERROR}");
                     self.abort_stream(INVALID_FRAME_ERROR).await;
                     Frame::StreamEnd { event_count: next_index }
                 }
-                Err(_) => Frame::Failure(OUTCOME_UNKNOWN),
+                None => Frame::Failure(OUTCOME_UNKNOWN),
             };
             match frame {
                 Frame::Probe => continue,
@@ -202,7 +213,7 @@ impl Exchange {
                     return Err(Error::Failed(failure));
                 }
             }
-            self.carrier.take_if(|_| update.task_state().is_some_and(TaskState::is_terminal));
+            self.carrier.take_if(|_| update_state.is_some_and(TaskState::is_terminal));
             return Ok(None);
         }
     }

@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use a2a::A2AError;
 use futures_util::future::try_join_all;
-use futures_util::stream::FuturesOrdered;
-use futures_util::{Stream, StreamExt, TryStreamExt};
+use futures_util::{Stream, StreamExt};
 use hyper::StatusCode;
 use hyper::body::Incoming;
 use hyper::header::CONTENT_TYPE;
@@ -30,8 +29,6 @@ use crate::CLOSE_TIMEOUT;
 
 /// How long a stopping exposer waits for the calls in progress.
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
-/// The events of one stream that may await the node's commit. They form batches meanwhile.
-const MAX_UNCOMMITTED_EVENT_COUNT: usize = 64;
 /// While a probe is overdue, the exposer checks at this interval whether calls wait for a slot.
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// A probe that is not acknowledged within this time is overdue.
@@ -266,8 +263,7 @@ impl Forwarder {
         &mut self,
         response: hyper::Response<Incoming>,
     ) -> Result<Frame, HandlerError> {
-        let start = encode_frame(&Frame::StreamStart(response.headers().into()))?;
-        let mut commits = FuturesOrdered::from_iter([self.carrier.send_update(None, start)]);
+        self.carrier.write(encode_frame(&Frame::StreamStart(response.headers().into()))?).await?;
         let mut events = SseStream::new(response.into_body());
         let mut index = 0;
         while let Some(event) = self.receive_event(&mut events).await {
@@ -275,12 +271,13 @@ impl Forwarder {
             self.observe_response(&data);
             let payload = encode_frame(&Frame::Event { index, event, id, data })?;
             index += 1;
-            commits.push_back(self.carrier.send_update(None, payload));
-            if commits.len() >= MAX_UNCOMMITTED_EVENT_COUNT {
-                commits.try_next().await?;
+            // The first poll queues the event. A connector that has died would never read it.
+            tokio::select! {
+                biased;
+                result = self.carrier.write(payload) => result?,
+                () = self.disconnection.cancelled() => {}
             }
         }
-        commits.try_collect::<()>().await?;
         Ok(Frame::StreamEnd { event_count: (!self.disconnection.is_cancelled()).then_some(index) })
     }
 

@@ -1,5 +1,6 @@
 //! What the two halves of the gateway put in a carrier's messages.
 
+use bytes::Bytes;
 use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue};
 use hyper::{HeaderMap, StatusCode};
 use serde::{Deserialize, Serialize};
@@ -147,6 +148,15 @@ impl Request {
         let credentials = (&self.path, &self.query, self.headers.list_credentials());
         Digest::hash_bytes(&encode_payload(&credentials).bytes)
     }
+}
+
+/// Removes the first frame from an update's payload, which can have several events of a stream.
+/// Returns `None` if that is invalid.
+pub(super) fn take_frame(bytes: &mut Bytes) -> Option<Frame> {
+    let mut frames = serde_json::Deserializer::from_slice(bytes).into_iter();
+    let frame = frames.next().and_then(Result::ok);
+    *bytes = bytes.slice(if frame.is_some() { frames.byte_offset() } else { bytes.len() }..);
+    frame
 }
 
 pub(super) fn encode_payload(message: &impl Serialize) -> Payload {
