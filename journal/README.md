@@ -92,6 +92,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [large-payloads](large-payloads.md) | Sending 16 MiB without delaying small messages |
 | [other-workloads](other-workloads.md) | Workloads other than steady 1 KiB messages |
 | [sparse-links](sparse-links.md) | What 2,000 nearly idle links cost a hub |
+| [round-trips](round-trips.md) | Warm links, lookups at the sender's hub, and what a failback waits for |
 
 ## Limits
 
