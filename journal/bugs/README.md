@@ -72,6 +72,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [35.2](35.2-restore-revives-earlier-task-result.md) After a restore, a task shows the result of an earlier task with its key
 - [35.3](35.3-repeated-a2a-message-revives-task.md) A repeated A2A message revives a task that a restore has failed
 - [35.7](35.7-library-cannot-cancel-listed-message.md) A library cannot cancel a message that it lists as pending
+- [47.1](47.1-refused-stream-saturates-link.md) A refused stream saturates a slow link
 
 ## Fixed
 

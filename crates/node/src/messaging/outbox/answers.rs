@@ -121,6 +121,15 @@ impl Outbox {
                     credit != Credit::Available,
                     count_pending,
                 );
+                let stream_key =
+                    StreamKey { agent: key.sender, recipient: queue.0, queue: queue.1 };
+                if self
+                    .streams
+                    .get_mut(&stream_key)
+                    .is_some_and(|stream| stream.credit.record_answer())
+                {
+                    self.streams.schedule(&stream_key);
+                }
             }
             TransferAnswer::Refused(refusal) => self.handle_refusal(services, key, refusal),
             TransferAnswer::Located(_) => {}

@@ -99,6 +99,7 @@ impl Outbox {
             self.stream_timers.set(key.clone(), time);
         }
         if was_delayed || stream.has_due_probe() {
+            stream.credit.stop_awaiting_answers();
             self.streams.schedule(&key);
         }
     }

@@ -402,6 +402,7 @@ impl Outbox {
             receipt: None,
         };
         stream.hub = Some(peer.home);
+        stream.credit.record_transmission();
         let io = &mut *services.context.io;
         io.budget
             .charge(TRANSMISSION, Cost::of_bytes(body.byte_count()).min(Workers::MAX_INLINE_COST));

@@ -14,6 +14,8 @@ const BURST_SIZE: usize = 200;
 const MAX_BACKLOG_COUNT: usize = 6000;
 /// A sender's deduplication records stay until they expire, and must fit in its share of the disk.
 const DISK_BYTES_PER_RECORD: usize = 1024;
+/// In two minutes. The slowest link carries over 100 of the largest messages in that time.
+const MIN_DRAINED_COUNT: usize = 10;
 
 struct Run {
     simulation: Simulation,
@@ -117,7 +119,7 @@ fn check_properties(seed: u64) {
     {
         run.simulation.run_for(Duration::from_mins(2));
         assert!(
-            run.count_drained_messages() > drained_count,
+            run.count_drained_messages() >= backlog_count.min(drained_count + MIN_DRAINED_COUNT),
             "seed {seed}: {drained_count} of {backlog_count} drained"
         );
     }
@@ -149,6 +151,22 @@ fn preallocation_of_the_redo_log_does_not_fill_a_small_disk() {
 #[test]
 fn backlog_drains_into_a_small_inbox_over_a_slow_link() {
     check_properties(113);
+}
+
+#[test]
+fn refused_stream_does_not_saturate_a_slow_link() {
+    [36, 58, 121].into_iter().for_each(check_properties);
+}
+
+#[test]
+#[should_panic(expected = "bug 47.1: ")]
+fn stuck_stream_of_tiny_messages_delays_no_other() {
+    let result = std::panic::catch_unwind(|| check_properties(127));
+    let message = result.err().map(|error| *error.downcast::<String>().unwrap());
+    if let Some(message) = message {
+        assert!(message.starts_with("a stuck stream raised"), "{message}");
+        panic!("bug 47.1: {message}");
+    }
 }
 
 #[test]

@@ -1,0 +1,44 @@
+# 47.1 A refused stream saturates a slow link
+
+State: partly fixed
+
+## Found by
+
+`resource_properties_hold` failed at a commit that changed only timing. Its variant with 196 more seeds is ignored by default, and failed
+on 14 of them at 8e19ad32.
+
+## Symptom
+
+A recipient's mailbox is full. Eight messages of another pair on the same link take up to 73 s instead of 0.6 s.
+
+## Cause
+
+After a refusal, a stream asked for its next grant as soon as it had transmitted the previous one. The sender's hub often answers that probe itself,
+while it is the recipient's hub that refuses. So the grant doubled six times within 100 ms, before the first copy had an answer, and again after each refusal.
+
+## Fix
+
+The request waits until the hub has answered every copy of the previous grant, or until the stream's probe timeout.
+
+| Seed | Duplicate copies before | After | The other pair's time before | After | Without the stuck stream |
+|---|---|---|---|---|---|
+| 36 | 2,950 | 151 | 73 s | 0.70 s | 0.62 s |
+| 58 | 5,166 | 372 | 30 s | 0.43 s | 0.37 s |
+| 121 | 4,195 | 749 | 10 s | 0.41 s | 0.35 s |
+| 127 | 7,110 | 552 | 37 s | 12 s | 2.4 s |
+
+## Tests
+
+`refused_stream_does_not_saturate_a_slow_link` in `crates/sim/tests/scripted/messaging/resource_properties.rs`.
+`stuck_stream_of_tiny_messages_delays_no_other` in the same file is expected to fail.
+
+## Cost
+
+Each doubling of a grant takes two round trips instead of one. Each answer to a message looks up its stream.
+
+## Remaining
+
+With slow links and disks of a few MiB, a stuck stream can delay another by seconds, or drain at a few messages a minute.
+
+Of the 196 seeds, two still have a delay, of 12 s and 0.4 s, and one drains that slowly. Their causes are unknown. One other seed drained that slowly just before this fix,
+and none at 8e19ad32.
