@@ -115,11 +115,15 @@ impl Tokens {
         }
         let file = match token.name {
             Some(_) => read_token_file(&token.path)?,
-            None => Some(TokenFile {
-                info: TokenInfo { name: None, agent: None },
-                digest: Digest::hash_bytes(self.read_default_token()?.as_bytes()),
-                version: None,
-            }),
+            None => match files::read_text(&token.path) {
+                // A reset has revoked the old token, and has yet to rename the new one.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+                text => Some(TokenFile {
+                    info: TokenInfo { name: None, agent: None },
+                    digest: Digest::hash_bytes(text?.as_bytes()),
+                    version: None,
+                }),
+            },
         };
         let digest = Digest::hash_bytes(token.text.as_bytes());
         let info = file
@@ -297,7 +301,8 @@ mod tests {
     #[test]
     fn every_change_of_its_file_revokes_a_token_with_a_cached_verification() {
         type Revocation = fn(&Tokens, &Path);
-        let revocations: [(bool, Revocation); 4] = [
+        let revocations: [(bool, Revocation); 5] = [
+            (false, |_, path| fs::remove_file(path).unwrap()),
             (false, |tokens, _| drop(tokens.reset_default_token().unwrap())),
             (false, |_, path| fs::write(path, generate_secret()).unwrap()),
             (true, |tokens, _| tokens.revoke_token("ci".parse().unwrap()).unwrap()),
