@@ -55,6 +55,7 @@ const LOGIN_VERDICTS: Job = Job("login verdicts");
 #[derive(Default)]
 pub struct Sessions {
     admission: Admission,
+    pub(crate) released: Vec<(LinkId, zoweave_protocol::wire::RelayFrame)>,
     nodes: HashMap<LinkId, NodeLink>,
     sessions: HashMap<AgentId, Session>,
     /// By home hub.
