@@ -195,7 +195,6 @@ impl Components {
                 self.sessions.handle_frame(context, &mut self.witness, &mut self.views, link, frame)
             }
             Frame::Relay(frame) => {
-                let Some(frame) = self.sessions.hold_transfers(link, frame) else { return };
                 let Self { witness, broadcast, sessions, relay, .. } = self;
                 relay.handle_frame(
                     context,
@@ -285,9 +284,6 @@ impl Components {
         self.witness.flush(context);
         self.broadcast.flush(context, &mut self.witness);
         let Self { witness, broadcast, sessions, relay, .. } = self;
-        for (link, frame) in std::mem::take(&mut sessions.released) {
-            relay.handle_frame(context, &mut Routes { witness, broadcast, sessions }, link, frame);
-        }
         relay.flush(context, &mut Routes { witness, broadcast, sessions });
         if self.health.next_timeout() <= context.io.now.monotonic {
             self.duplicates.end_interval(context);

@@ -111,8 +111,3 @@ pub fn assert_rule_is_needed(rule: Rule, is_safe: impl Fn() -> bool) {
         set_removed_rule(None);
     }
 }
-
-/// Experiment: the primary holds a message until its sender's report is confirmed.
-pub static HOLD: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("HOLD").is_ok());
-/// Experiment, unsafe: a report leaves before the node's sync.
-pub static EARLY: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("EARLY").is_ok());

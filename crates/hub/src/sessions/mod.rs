@@ -55,7 +55,6 @@ const LOGIN_VERDICTS: Job = Job("login verdicts");
 #[derive(Default)]
 pub struct Sessions {
     admission: Admission,
-    pub(crate) released: Vec<(LinkId, zoweave_protocol::wire::RelayFrame)>,
     nodes: HashMap<LinkId, NodeLink>,
     sessions: HashMap<AgentId, Session>,
     /// By home hub.

@@ -16,25 +16,10 @@ pub(super) enum BatchWaiter {
     Confirmation { link: LinkId, versions: Vec<(AgentId, StateVersion)> },
     Entry(AgentId),
     Attach(AgentId),
-    Transfers(LinkId, zoweave_protocol::wire::RelayFrame),
     Verdict { link: LinkId, reply: Box<LoginReply> },
 }
 
 impl Sessions {
-    pub(crate) fn hold_transfers(&mut self, link: LinkId, frame: zoweave_protocol::wire::RelayFrame) -> Option<zoweave_protocol::wire::RelayFrame> {
-        use zoweave_protocol::wire::RelayFrame::Transfer;
-        let (Some(node), Transfer(_), true) = (self.nodes.get(&link), &frame, *zoweave_protocol::mutation::HOLD) else { return Some(frame) };
-        let Transfer(transfers) = frame else { unreachable!() };
-        let (messages, mut others): (Vec<_>, Vec<_>) = transfers.into_iter().partition(|transfer| transfer.envelope.header.kind == zoweave_protocol::EnvelopeKind::Message);
-        let waiters = &mut self.groups[&node.home].batch_waiters;
-        let is_awaited = |(_, waiter): &(BatchIndex, BatchWaiter)| matches!(waiter, BatchWaiter::Confirmation { link: from, versions } if *from == link && versions.iter().any(|(agent, _)| messages.iter().any(|transfer| transfer.envelope.header.sender == *agent)));
-        match waiters.iter().rposition(is_awaited) {
-            Some(index) => waiters.insert(index + 1, (waiters[index].0, BatchWaiter::Transfers(link, Transfer(messages)))),
-            None => others.extend(messages),
-        }
-        Some(Transfer(others))
-    }
-
     pub(super) fn handle_reports(
         &mut self,
         context: &mut Context,
@@ -150,7 +135,6 @@ impl Sessions {
                 BatchWaiter::Confirmation { link, versions } => context
                     .io
                     .send_early(link, EarlyFrame::new(SessionFrame::ConfirmVersions(versions))),
-                BatchWaiter::Transfers(link, frame) => self.released.push((link, frame)),
                 BatchWaiter::Attach(agent) => {
                     let attaches = &mut self.groups[&home].unconfirmed_attaches;
                     if attaches.get(&agent).is_some_and(|(awaited, _)| *awaited <= batch) {

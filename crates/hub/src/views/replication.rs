@@ -30,8 +30,6 @@ const MIN_CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(10);
 /// Between requests to a member that has no feed.
 const REMINDER_INTERVAL: Duration = Duration::from_millis(500);
 
-static SPARE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("SPARE").map_or(1, |v| v.parse().unwrap()));
-static TMO: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("TMO").map_or(10, |v| v.parse().unwrap()));
 /// Increases for as long as a process stays a group's primary.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct BatchIndex(u64);
@@ -296,7 +294,7 @@ impl Member {
             .sort_by_key(|feed| (feed.stored_index.is_none(), feed.estimate_latency(now)));
         let needed_followers = self.subscribers.iter().take(majority - 1);
         let timeout = needed_followers.map(|feed| feed.latency.compute_timeout()).max();
-        let timeout = timeout.unwrap_or_default().max(MIN_CONFIRMATION_TIMEOUT * *TMO / 10);
+        let timeout = timeout.unwrap_or_default().max(MIN_CONFIRMATION_TIMEOUT);
         let overdue_time =
             primary.unconfirmed_batches.front().map(|batch| batch.written_at + timeout);
         let (source, mut rank) = (Source { group: &self.group, log: &self.log, common_index }, 0);
@@ -306,7 +304,7 @@ impl Member {
                 return true;
             }
             let deadline = *feed.send_deadline.get_or_insert(now + MAX_DELAY);
-            let is_due = rank + 1 <= majority + *SPARE
+            let is_due = rank <= majority
                 || self
                     .wakeup
                     .poll_deadline(context, deadline.min(overdue_time.unwrap_or(deadline)));

@@ -48,7 +48,6 @@ impl Frame {
                 ViewBody::Reply(ViewReply::Granted | ViewReply::Voted { .. })
                     | ViewBody::FeedRequest(FeedRequest::Acknowledge { .. })
             ),
-            Self::Session(SessionFrame::Report { .. }) if *crate::mutation::EARLY => false,
             Self::Session(frame) => matches!(
                 frame,
                 SessionFrame::Login(_)

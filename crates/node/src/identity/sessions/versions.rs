@@ -121,13 +121,7 @@ impl Sessions {
         let confirmation = std::mem::take(&mut self.confirmation);
         for (link, batch) in batches.drain() {
             for reports in split_into_batches(batch) {
-                let frame = SessionFrame::Report { reports, confirmation };
-                if *mutation::EARLY && confirmation == Confirmation::Immediate {
-                    context.io.request_sync();
-                    context.io.send_early(link, zoweave_protocol::wire::EarlyFrame::new(frame));
-                } else {
-                    context.io.send(link, frame);
-                }
+                context.io.send(link, SessionFrame::Report { reports, confirmation });
             }
         }
     }

@@ -186,7 +186,7 @@ impl Transmitter {
                         services.identity.get_agent(key.sender).map(Agent::confirmed_version);
                     let must_wait = sealed.1.awaited_version > confirmed_version
                         || self.unconfirmed.contains_key(&pair);
-                    if must_wait && !*zoweave_protocol::mutation::HOLD && key.kind == EnvelopeKind::Message {
+                    if must_wait && key.kind == EnvelopeKind::Message {
                         self.unconfirmed.entry(pair).or_default().push_back(sealed);
                     } else {
                         self.push_transfer(sealed);
