@@ -26,7 +26,10 @@ const MAX_DELAY: Duration = Duration::from_millis(250);
 /// With this many unconfirmed batches, further reports merge in memory.
 const MAX_UNCONFIRMED_BATCH_COUNT: usize = 256;
 /// Scheduling alone delays a confirmation by this much, so it is not overdue before.
-const MIN_CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(10);
+const MIN_CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(5);
+/// After an overdue confirmation, one more follower than needed gets each batch at once for this long. On
+/// quiet machines it would only add a sixth to the hubs' CPU time; see journal/quorum-log.md.
+const SPARE_FOLLOWER_DURATION: Duration = Duration::from_secs(10);
 /// Between requests to a member that has no feed.
 const REMINDER_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -43,6 +46,7 @@ pub(super) struct Primary {
     batch_deadline: Option<Instant>,
     /// Oldest first.
     unconfirmed_batches: VecDeque<WrittenBatch>,
+    spare_follower_until: Instant,
 }
 
 struct WrittenBatch {
@@ -129,6 +133,7 @@ impl Member {
             next_batch: BatchIndex::default(),
             batch_deadline: None,
             unconfirmed_batches: VecDeque::new(),
+            spare_follower_until: Instant(0),
         });
         primary.view = view;
     }
@@ -280,10 +285,10 @@ impl Member {
         primary.next_batch.0 += 1;
     }
 
-    /// The fastest followers get each batch at once. They are one more than a confirmation needs, so any
-    /// one member may be slow. The others get batches together, and at once while a confirmation is overdue.
+    /// The fastest followers that a confirmation needs get each batch at once. The others get batches
+    /// together, and at once while a confirmation is overdue.
     fn send_batches(&mut self, context: &mut Context) {
-        let (Some(primary), Some(leadership)) = (&self.primary, &self.leadership) else { return };
+        let Some(leadership) = &self.leadership else { return };
         let (now, majority) = (context.io.now.monotonic, leadership.count_majority());
         let stored_indexes = || self.list_stored_indexes(leadership);
         let has_all_followers = stored_indexes().count() + 1 == leadership.members.len();
@@ -295,8 +300,13 @@ impl Member {
         let needed_followers = self.subscribers.iter().take(majority - 1);
         let timeout = needed_followers.map(|feed| feed.latency.compute_timeout()).max();
         let timeout = timeout.unwrap_or_default().max(MIN_CONFIRMATION_TIMEOUT);
+        let Some(primary) = &mut self.primary else { return };
         let overdue_time =
             primary.unconfirmed_batches.front().map(|batch| batch.written_at + timeout);
+        if overdue_time.is_some_and(|time| time <= now) {
+            primary.spare_follower_until = now + SPARE_FOLLOWER_DURATION;
+        }
+        let prompt_count = majority - 1 + usize::from(now < primary.spare_follower_until);
         let (source, mut rank) = (Source { group: &self.group, log: &self.log, common_index }, 0);
         self.subscribers.retain_mut(|feed| {
             rank += 1;
@@ -304,7 +314,7 @@ impl Member {
                 return true;
             }
             let deadline = *feed.send_deadline.get_or_insert(now + MAX_DELAY);
-            let is_due = rank <= majority
+            let is_due = rank <= prompt_count
                 || self
                     .wakeup
                     .poll_deadline(context, deadline.min(overdue_time.unwrap_or(deadline)));

@@ -25,12 +25,22 @@ fn deliver_message(simulation: &mut Simulation, sender: &Agent, recipient: &Agen
 }
 
 #[test]
-fn batch_goes_to_the_slowest_follower_at_once_only_while_two_others_are_silent() {
-    for (silent_count, expected_count) in [(0, 4), (1, 4), (2, 5)] {
+fn batch_goes_to_more_followers_than_needed_only_after_an_overdue_confirmation() {
+    let cases = [(false, 0, 3), (false, 1, 5), (true, 0, 4), (true, 1, 4), (true, 2, 5)];
+    for (was_overdue, silent_count, expected_count) in cases {
         let (mut simulation, _, bob) = start_pair();
         simulation.add_round_trip(Host::Hub(1), Host::Hub(5), Duration::from_millis(40));
         (0..10).for_each(|_| deliver_message(&mut simulation, &bob, &bob));
-        simulation.run_for(Duration::from_secs(3));
+        if was_overdue {
+            simulation.set_frame_filter(|_, _, frame| match frame {
+                Frame::View(ViewFrame { body: ViewBody::FeedReply(_), .. }) => FrameAction::Hold,
+                _ => FrameAction::Deliver,
+            });
+            simulation.send_message(&bob, &bob, "delayed");
+            simulation.run_for(Duration::from_millis(30));
+            simulation.clear_frame_filter();
+        }
+        simulation.run_for(Duration::from_secs(if was_overdue { 3 } else { 15 }));
         let (recorder, receivers) = mpsc::channel();
         let (mut silent_members, mut counted_index) = (BTreeSet::new(), None);
         simulation.set_frame_filter(move |sender, receiver, frame| match frame {
@@ -57,10 +67,12 @@ fn batch_goes_to_the_slowest_follower_at_once_only_while_two_others_are_silent()
         simulation.create_agent(1, "carol");
         let elapsed = simulation.now().duration_since(start);
         assert!(elapsed < Duration::from_millis(100), "silent_count={silent_count}: {elapsed:?}");
+        // The filter sees a frame when it arrives.
+        simulation.run_for(Duration::from_millis(40));
         assert_eq!(
             BTreeSet::from_iter(receivers.try_iter()).len(),
             expected_count,
-            "silent_count={silent_count}"
+            "was_overdue={was_overdue}, silent_count={silent_count}"
         );
     }
 }
