@@ -192,6 +192,7 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Process<M> {
                 Output::SetLiveness { link, liveness } => {
                     world.network.set_liveness(self.host, link, liveness)
                 }
+                Output::Probe { link } => world.network.probe_link(self.host, link, world.now),
                 Output::Close { link } => {
                     let arrival = world.draw_deadline(|timing| &timing.link_latency);
                     if world.network.close_link(self.host, link, arrival) {
@@ -309,9 +310,10 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Control for Process<M> {
     }
 
     fn resume(&mut self, world: &mut World) {
-        let Some(paused_at) = self.run.as_mut().and_then(|run| run.paused_at.take()) else {
-            return;
-        };
+        let Some(run) = &mut self.run else { return };
+        let Some(paused_at) = run.paused_at.take() else { return };
+        let now = self.hardware.read_clocks(world, run.started_at).monotonic;
+        run.runner.io_mut().delays.record_pause(now, world.now.duration_since(paused_at));
         world.network.set_silent(self.host, false, world.now);
         world.record_observation(Observation::Resumed { host: self.host });
         if world.now.duration_since(paused_at) > SUSPENSION_THRESHOLD {

@@ -94,6 +94,10 @@ struct Peer {
     dial_error: Option<String>,
     opened_at: Instant,
     last_used_at: Instant,
+    /// When the unanswered probe of the outbound link was sent.
+    probed_at: Option<Instant>,
+    /// When that link last showed that the peer is running.
+    responded_at: Instant,
     /// From the hello on the outbound link.
     connected_process: Option<ProcessId>,
     /// The peer's clock minus this hub's at the last hello, network delay included.
@@ -201,6 +205,11 @@ impl Links {
         self.get_outbound_link(hub).is_some() && !self.peers[&hub].dialer.is_stalled()
     }
 
+    /// Returns when the link to `hub` last answered a probe or a keepalive.
+    pub fn get_response_time(&self, hub: HubId) -> Instant {
+        self.peers.get(&hub).map_or(Instant(0), |peer| peer.responded_at)
+    }
+
     /// Counts the tunnels that this hub forwards for others.
     pub fn count_tunnels(&self) -> usize {
         self.tunnels.len()
@@ -269,6 +278,15 @@ impl Context<'_> {
             DialState::Idle => self.dial_hub(hub),
         }
         None
+    }
+
+    /// Asks for any byte on the open link to `hub`, and returns since when that request is unanswered.
+    pub fn probe_hub(&mut self, hub: HubId) -> Option<Instant> {
+        let link = self.links.get_outbound_link(hub)?;
+        Some(*self.links.peers[&hub].probed_at.get_or_insert_with(|| {
+            self.io.probe_link(link);
+            self.io.now.monotonic
+        }))
     }
 
     /// Returns the capabilities that this hub and all other members of `group` have.
@@ -356,7 +374,7 @@ impl Context<'_> {
             return self.close_link(link);
         }
         (peer.state, peer.opened_at) = (DialState::Connected(link), self.io.now.monotonic);
-        (peer.pending_bytes, peer.dial_error) = (0, None);
+        (peer.pending_bytes, peer.dial_error, peer.probed_at) = (0, None, None);
         for frame in std::mem::take(&mut peer.pending_frames) {
             self.io.send(link, frame);
         }
@@ -411,6 +429,9 @@ impl Context<'_> {
             self.update_dialer(hub, |dialer, io, _| dialer.handle_status(io, status));
             if matches!(status, LinkStatus::Stalled | LinkStatus::StalledInTransfer) {
                 self.emit(Event::PeerStalled { hub });
+            } else {
+                let peer = &mut self.links.peers[&hub];
+                (peer.probed_at, peer.responded_at) = (None, self.io.now.monotonic);
             }
         }
     }

@@ -1,8 +1,8 @@
 //! Decides whether another member has failed. A wrong suspicion costs a view change, and never a promise.
 //!
 //! Only time tells a paused process from a starved one. But starvation delays many answers a little
-//! before it delays one a lot, so each peer's timeout follows its recent delays. A peer with a
-//! backlog or a slow disk still acknowledges the link's bytes, and gets more time.
+//! before it delays one a lot, so each peer's timeout follows its recent delays, and this process's own
+//! pauses. A peer with a backlog or a slow disk still answers a probe of its link, and gets more time.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -16,12 +16,21 @@ use super::requests::Purpose;
 use super::roles::Cause;
 use crate::Context;
 
-pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+/// The backup's and the home hub's. The other members' is twice as long.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(125);
+/// A heartbeat that is this late has its link probed.
+const PROBE_DELAY: Duration = Duration::from_millis(25);
+/// Exceeds the 200 ms after which a peer that has paused reading acknowledges, and TCP retransmits.
+const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(250);
+/// The leader may share this process's machine, so the probe timeout is at least this multiple of the
+/// longest own pause within `OWN_PAUSE_RETENTION`, up to the shortest suspicion timeout.
+const OWN_PAUSE_FACTOR: u32 = 8;
+const OWN_PAUSE_RETENTION: Duration = Duration::from_secs(5);
 /// A peer whose link works has this multiple of the time.
 pub(super) const BUSY_FACTOR: u32 = 3;
 pub(super) const SUSPICION_TIMEOUTS: RangeInclusive<Duration> =
     Duration::from_secs(1)..=Duration::from_secs(8);
-/// The suspicion timeout as a multiple of the peak delay.
+/// Each timeout as a multiple of the peak delay.
 const DELAY_FACTOR: u32 = 3;
 /// A delay counts for this multiple of itself, so a short one is soon forgotten.
 const DELAY_RETENTION_FACTOR: u32 = 100;
@@ -43,37 +52,37 @@ struct PeerDelays {
     stalled_at: Option<Instant>,
 }
 
-/// The timeout that follows from the longest recent delay.
+/// The longest recent delay.
 #[derive(Default, Clone, Copy)]
 struct PeakDelay {
-    timeout: Duration,
+    delay: Duration,
     expires_at: Instant,
 }
 
 impl PeakDelay {
-    fn record_delay(&mut self, now: Instant, due_at: Instant) {
-        let delay = now.duration_since(due_at).min(*SUSPICION_TIMEOUTS.end() / DELAY_FACTOR);
-        if delay * DELAY_FACTOR >= self.get_timeout(now) {
-            *self = Self {
-                timeout: delay * DELAY_FACTOR,
-                expires_at: now + delay * DELAY_RETENTION_FACTOR,
-            };
+    /// The time in which this process was paused itself does not count.
+    fn record_delay(&mut self, context: &Context, due_at: Instant) {
+        let now = context.io.now.monotonic;
+        let delay = now.duration_since(due_at + context.io.delays.sum_pauses(due_at));
+        let delay = delay.min(*SUSPICION_TIMEOUTS.end() / DELAY_FACTOR);
+        if delay >= self.delay || self.expires_at <= now {
+            *self = Self { delay, expires_at: now + delay * DELAY_RETENTION_FACTOR };
         }
     }
 
-    fn get_timeout(self, now: Instant) -> Duration {
-        if now < self.expires_at { self.timeout } else { *SUSPICION_TIMEOUTS.start() }
+    fn compute_timeout(self, now: Instant, min_timeout: Duration) -> Duration {
+        if now < self.expires_at { min_timeout.max(self.delay * DELAY_FACTOR) } else { min_timeout }
     }
 }
 
 impl FailureDetector {
     /// Records that `peer` has left a request unanswered from `sent_at` until now.
     pub fn record_delay(&mut self, context: &Context, peer: HubId, sent_at: Instant) {
-        let (now, due_at) = (context.io.now.monotonic, sent_at + get_round_trip(context, peer));
+        let due_at = sent_at + get_round_trip(context, peer);
         let delays = self.peers.entry(peer).or_default();
-        delays.answer.record_delay(now, due_at);
+        delays.answer.record_delay(context, due_at);
         if delays.stalled_at >= Some(sent_at) {
-            delays.silence.record_delay(now, due_at);
+            delays.silence.record_delay(context, due_at);
         }
     }
 
@@ -84,26 +93,27 @@ impl FailureDetector {
     /// Returns how long `peer` may owe an answer, in the present state of its link.
     pub fn compute_timeout(&self, context: &Context, peer: HubId) -> Duration {
         let delays = self.peers.get(&peer).copied().unwrap_or_default();
+        let (now, min_timeout) = (context.io.now.monotonic, *SUSPICION_TIMEOUTS.start());
         match context.links.is_responsive(peer) {
-            true => delays.answer.get_timeout(context.io.now.monotonic) * BUSY_FACTOR,
-            false => self.get_suspicion_timeout(context, peer),
+            true => delays.answer.compute_timeout(now, min_timeout) * BUSY_FACTOR,
+            false => delays.silence.compute_timeout(now, min_timeout),
         }
     }
 
-    pub fn get_suspicion_timeout(&self, context: &Context, peer: HubId) -> Duration {
-        self.peers
-            .get(&peer)
-            .copied()
-            .unwrap_or_default()
-            .silence
-            .get_timeout(context.io.now.monotonic)
+    /// Returns how long a probe of `peer` may be unanswered, beyond the round trip.
+    fn compute_probe_timeout(&self, context: &Context, peer: HubId) -> Duration {
+        let now = context.io.now.monotonic;
+        let own_pause = context.io.delays.find_longest_pause(now - OWN_PAUSE_RETENTION);
+        let min_timeout =
+            (own_pause * OWN_PAUSE_FACTOR).clamp(MIN_PROBE_TIMEOUT, *SUSPICION_TIMEOUTS.start());
+        self.peers.get(&peer).copied().unwrap_or_default().silence.compute_timeout(now, min_timeout)
     }
 
     /// A heartbeat also shows the silences that are too short to stall the link.
     pub fn record_heartbeat_delay(&mut self, context: &Context, peer: HubId, sent_at: Instant) {
         self.record_delay(context, peer, sent_at);
         let due_at = sent_at + get_round_trip(context, peer);
-        self.peers[&peer].silence.record_delay(context.io.now.monotonic, due_at);
+        self.peers[&peer].silence.record_delay(context, due_at);
     }
 }
 
@@ -132,23 +142,36 @@ impl Member {
     }
 
     /// Exchanges heartbeats with `leader`, and returns whether to start a pre-vote. For silence, that
-    /// overlaps the end of the suspicion timeout.
+    /// overlaps the end of the probe timeout.
     pub fn poll_leader(&mut self, context: &mut Context, leader: HubId) -> Option<Cause> {
-        let heartbeat_time = self.detector.leader_heard_at + HEARTBEAT_INTERVAL;
-        if !context.links.is_refused(leader) && !self.wakeup.poll_deadline(context, heartbeat_time)
+        let interval = HEARTBEAT_INTERVAL * if self.is_first_candidate() { 1 } else { 2 };
+        if !context.links.is_refused(leader)
+            && !self.wakeup.poll_deadline(context, self.detector.leader_heard_at + interval)
         {
             return self.detector.has_leader_resigned.then_some(Cause::NoLeader);
         }
-        let extension =
-            self.detector.get_suspicion_timeout(context, leader) - *SUSPICION_TIMEOUTS.start();
-        self.probe_leader(context, leader, extension)
+        let extension = self.detector.compute_probe_timeout(context, leader) - MIN_PROBE_TIMEOUT;
+        let cause = self.probe_leader(context, leader, extension);
+        self.poll_leader_timeout(context);
+        cause
     }
 
-    /// Returns false while a silent leader's suspicion timeout runs.
-    pub fn poll_leader_timeout(&mut self, context: &Context) -> bool {
-        let heartbeat = self.requests.list_requests(Purpose::Heartbeat).next();
-        let silence = heartbeat.map(|open| (open.peer, open.created_at - HEARTBEAT_INTERVAL));
-        silence.is_none_or(|(leader, start)| self.poll_peer(context, leader, Some(start)).is_some())
+    /// Returns false while a silent leader's timeouts run, and probes its link meanwhile.
+    pub fn poll_leader_timeout(&mut self, context: &mut Context) -> bool {
+        let Some(heartbeat) = self.requests.list_requests(Purpose::Heartbeat).next() else {
+            return true;
+        };
+        let (leader, sent_at) = (heartbeat.peer, heartbeat.created_at);
+        let round_trip = get_round_trip(context, leader);
+        let timeout = round_trip + self.detector.compute_probe_timeout(context, leader);
+        let probe_time = (sent_at + round_trip + PROBE_DELAY)
+            .max(context.links.get_response_time(leader) + HEARTBEAT_INTERVAL);
+        let is_silent = self.wakeup.poll_deadline(context, probe_time)
+            && context.probe_hub(leader).is_some_and(|probed_at| {
+                let own_pauses = context.io.delays.sum_pauses(probed_at);
+                self.wakeup.poll_deadline(context, probed_at + timeout + own_pauses)
+            });
+        is_silent || self.poll_peer(context, leader, Some(sent_at - HEARTBEAT_INTERVAL)).is_some()
     }
 
     /// Checks a suspicion of `leader` that another member reported at `received_at`. Returns `None`
@@ -203,7 +226,7 @@ impl Member {
         if context.links.is_refused(leader) {
             return Some(Cause::FailedPeer);
         }
-        let timeout = get_round_trip(context, leader) + HEARTBEAT_INTERVAL / 2 + extension;
+        let timeout = get_round_trip(context, leader) + HEARTBEAT_INTERVAL + extension;
         let deadline = self.requests.get_oldest_time(Purpose::Heartbeat)? + timeout;
         self.wakeup.poll_deadline(context, deadline).then_some(Cause::SilentPeer)
     }

@@ -11,6 +11,7 @@
 //! its promise, or else once the same processes have answered again.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use rand::RngExt;
 use zoweave_protocol::collections::{HashMap, HashSet};
@@ -19,9 +20,7 @@ use zoweave_protocol::wire::feed::{LogState, Position};
 use zoweave_protocol::wire::view::{ViewReply, ViewRequest, VoterStatus};
 use zoweave_protocol::{HubId, Instant, View};
 
-use super::failure_detector::{
-    BUSY_FACTOR, HEARTBEAT_INTERVAL, SUSPICION_TIMEOUTS, get_round_trip,
-};
+use super::failure_detector::{BUSY_FACTOR, SUSPICION_TIMEOUTS, get_round_trip};
 use super::feed::{Feed, FeedStatus};
 use super::member::Member;
 use super::positions::{Answer, LogOrigin, Survey, is_read_quorum};
@@ -34,6 +33,8 @@ use crate::{Context, Event};
 pub(super) const MAX_MEMBER_COUNT: u64 = 16;
 /// Leaves over 100,000 view changes in the numbers that each version of a group adds.
 const MAX_ROUND_STEP: u64 = 1024;
+/// The least time from the start of a step to the next attempt.
+const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 pub(super) struct Proposal {
     phase: Phase,
@@ -276,10 +277,10 @@ impl Member {
             }
             Phase::ClearLog => false,
         };
-        is_stuck && self.wakeup.poll_deadline(context, start + HEARTBEAT_INTERVAL)
+        is_stuck && self.wakeup.poll_deadline(context, start + RETRY_DELAY)
     }
 
-    fn poll_pre_votes(&mut self, context: &Context, proposal: &Proposal) -> bool {
+    fn poll_pre_votes(&mut self, context: &mut Context, proposal: &Proposal) -> bool {
         self.is_majority(proposal.voters.len() + 1)
             && self.has_trusted_voters(proposal)
             && (proposal.cause != Cause::SilentPeer || self.poll_leader_timeout(context))

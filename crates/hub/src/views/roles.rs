@@ -9,7 +9,7 @@ use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::view::{ViewReply, ViewRequest, VoterStatus};
 use zoweave_protocol::{HubId, Instant, View};
 
-use super::failure_detector::get_round_trip;
+use super::failure_detector::{SUSPICION_TIMEOUTS, get_round_trip};
 use super::member::{Decision, Member};
 use super::requests::Purpose;
 use crate::witness::Witness;
@@ -17,6 +17,8 @@ use crate::{Context, Event};
 
 /// Shorter round trips differ more by scheduling than by distance.
 const MIN_COMPARED_ROUND_TRIP: Duration = Duration::from_millis(10);
+/// With four round trips, the backup's lead over the other members. It covers a pre-vote and a sync.
+const BACKUP_LEAD: Duration = Duration::from_millis(60);
 
 #[derive(Default)]
 pub(super) struct Roles {
@@ -178,17 +180,31 @@ impl Member {
             return Some(Cause::Failback);
         }
         let cause = self.poll_leader(context, leader);
-        // The other members leave the first attempt to the backup, which the nodes have joined.
-        let is_first = self.primary.is_some()
-            || self.hub == self.group.home
-            || self.voter.votes.accepted.is_some_and(|view| {
-                view.backup == self.hub || !context.links.is_responsive(view.backup)
-            });
         self.roles.suspected_since =
             cause.and(self.roles.suspected_since.or(Some(context.io.now.monotonic)));
-        let deadline =
-            self.roles.suspected_since? + self.detector.get_suspicion_timeout(context, leader);
-        cause.filter(|_| is_first || self.wakeup.poll_deadline(context, deadline))
+        let deadline = self.roles.suspected_since? + self.compute_takeover_delay(context);
+        cause.filter(|_| self.wakeup.poll_deadline(context, deadline))
+    }
+
+    /// The other members leave the first attempt to the backup. Nodes join them in the group's order,
+    /// so that order breaks their ties.
+    fn compute_takeover_delay(&self, context: &Context) -> Duration {
+        let Some(view) = self.voter.votes.accepted.filter(|_| !self.is_first_candidate()) else {
+            return Duration::ZERO;
+        };
+        let precedes = |&hub: &HubId| hub != view.primary && context.links.is_responsive(hub);
+        let earlier_cosigners = (self.group.cosigners.iter().copied())
+            .take_while(|&hub| hub != self.hub)
+            .filter(|&hub| hub != view.backup);
+        let leads = (earlier_cosigners.chain([view.backup]).filter(precedes))
+            .map(|hub| BACKUP_LEAD + 4 * get_round_trip(context, hub));
+        leads.sum::<Duration>().min(*SUSPICION_TIMEOUTS.start())
+    }
+
+    pub fn is_first_candidate(&self) -> bool {
+        self.primary.is_some()
+            || self.hub == self.group.home
+            || self.voter.votes.accepted.is_some_and(|view| view.backup == self.hub)
     }
 
     /// Returns whether the home hub is ready to take over from a working primary.

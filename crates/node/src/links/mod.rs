@@ -87,8 +87,8 @@ struct GroupLinks {
     /// The member that the slots dial.
     primary: HubId,
     standbys: HashMap<HubId, Standby>,
-    /// While the primary fails, the time from which every member gets a standby link.
-    takeover_deadline: Option<Instant>,
+    /// Set while the primary is unreachable or silent.
+    failing_since: Option<Instant>,
     next_standby_update: Option<Instant>,
     dialer: Dialer,
     /// Whether the group has its first link or dials it.
@@ -215,7 +215,7 @@ impl Links {
             lower_view: None,
             primary: home,
             standbys: HashMap::default(),
-            takeover_deadline: None,
+            failing_since: None,
             next_standby_update: None,
             dialer: Dialer::default(),
             is_active: false,

@@ -15,8 +15,10 @@ use super::{GroupLinks, JOIN_TIMEOUT, Links, dial_hub};
 use crate::Context;
 
 const REDIAL_DELAYS: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_secs(2);
-/// A backup replaces a failed primary within this time, unless it has failed too.
-const TAKEOVER_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The backup can be down, paused or slow without the node's knowledge, so one more cosigner is joined.
+const STANDBY_COSIGNER_COUNT: usize = 2;
+/// While the primary fails, one further cosigner is joined after each such interval.
+const TAKEOVER_TIMEOUT: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct Standby {
@@ -133,16 +135,22 @@ impl Links {
 
     pub(super) fn update_standbys(&mut self, context: &mut Context, group_index: usize) {
         let (group, now) = (&mut self.groups[group_index], context.io.now.monotonic);
-        let is_primary_failing = group.is_primary_failing();
-        let takeover_deadline = group.takeover_deadline.unwrap_or(now + TAKEOVER_TIMEOUT);
-        group.takeover_deadline = is_primary_failing.then_some(takeover_deadline);
-        let needs_all =
-            if is_primary_failing { takeover_deadline <= now } else { self.needs_all_members };
-        let members = group.select_standby_members(needs_all);
+        group.failing_since =
+            group.is_primary_failing().then(|| group.failing_since.unwrap_or(now));
+        let timeout_count = group.failing_since.map_or(0, |start| {
+            (now.duration_since(start).as_millis() / TAKEOVER_TIMEOUT.as_millis()) as usize
+        });
+        let cosigner_count = match self.needs_all_members && group.failing_since.is_none() {
+            true => group.tickets.len(),
+            false => STANDBY_COSIGNER_COUNT + timeout_count,
+        };
+        let members = group.select_standby_members(cosigner_count);
         for (_, standby) in group.standbys.extract_if(.., |member, _| !members.contains(member)) {
             standby.link.inspect(|&link| context.io.close(link));
         }
-        group.next_standby_update = group.takeover_deadline.filter(|deadline| *deadline > now);
+        group.next_standby_update =
+            (group.failing_since.filter(|_| cosigner_count < group.tickets.len()))
+                .map(|start| start + TAKEOVER_TIMEOUT * (timeout_count as u32 + 1));
         for member in members {
             let standby = group.standbys.entry(member).or_default();
             if standby.link.is_some() {
@@ -166,8 +174,8 @@ impl GroupLinks {
         self.tickets.len() > 1 && self.standbys.values().any(|standby| standby.is_joined)
     }
 
-    /// Selects the home hub, the backup, and a further cosigner for each whose link has failed.
-    fn select_standby_members(&self, needs_all: bool) -> Vec<HubId> {
+    /// Selects the home hub, and cosigners from the backup on, until `cosigner_count` have no failed link.
+    fn select_standby_members(&self, cosigner_count: usize) -> Vec<HubId> {
         if !self.is_active {
             return Vec::new();
         }
@@ -177,7 +185,8 @@ impl GroupLinks {
         let has_failed = |member: &HubId| {
             self.standbys.get(member).is_some_and(|standby| standby.failures.failure_count() > 0)
         };
-        if let Some(index) = members.iter().position(|member| !needs_all && !has_failed(member)) {
+        let mut working_indexes = (0..members.len()).filter(|&index| !has_failed(&members[index]));
+        if let Some(index) = working_indexes.nth(cosigner_count.max(1) - 1) {
             members.truncate(index + 1);
         }
         members.extend(Some(self.invitation.hub).filter(|home| *home != self.primary));

@@ -75,7 +75,7 @@ impl Links {
         let (group, now) = (&mut self.groups[group_index], context.io.now.monotonic);
         group.primary = primary;
         group.outage = Some(Outage { started_at: now, next_dial_at: now });
-        (group.dialer, group.last_error, group.takeover_deadline) = Default::default();
+        (group.dialer, group.last_error, group.failing_since) = Default::default();
         let Some(ref standby @ Standby { link: Some(link), binding, hub_process_id, view, .. }) =
             group.standbys.swap_remove(&primary)
         else {

@@ -5,6 +5,7 @@
 
 mod clock;
 mod handle;
+mod pause_detector;
 mod worker_pool;
 
 use std::future::pending;
@@ -22,6 +23,7 @@ use zoweave_protocol::{Instant, SigningKey};
 use self::clock::Clock;
 use self::handle::Requests;
 pub use self::handle::{Handle, RequestError};
+use self::pause_detector::PauseDetector;
 use self::worker_pool::WorkerPool;
 use crate::config::CommonConfig;
 use crate::machine::{Input, Machine, Output, Runner, Step};
@@ -79,6 +81,7 @@ pub struct Driver<M: Machine> {
     clock: Clock,
     network: Network,
     listener: Option<LinkListener>,
+    pause_detector: Option<PauseDetector>,
     requests: Requests<M::Command, M::Reply>,
     worker_pool: WorkerPool,
     writer: Writer,
@@ -118,6 +121,7 @@ impl<M: Machine> Driver<M> {
             config,
             clock,
             network: Network::new(client_key),
+            pause_detector: listener.is_some().then(PauseDetector::start),
             listener: listener.transpose()?,
             requests: Requests::new(),
             worker_pool: WorkerPool::new(),
@@ -270,9 +274,14 @@ impl<M: Machine> Driver<M> {
             self.update_available_bytes();
         }
         self.runner.io_mut().accepts_commands = has_capacity && !self.is_writer_blocked;
+        for pause in self.pause_detector.iter().flat_map(PauseDetector::take_pauses) {
+            self.runner.io_mut().delays.record_pause(now.monotonic, pause);
+        }
         let started_at = std::time::Instant::now();
         let step = self.runner.step(now, self.inputs.drain(..));
-        self.runner.io_mut().statistics.step_duration.record_duration(started_at.elapsed());
+        let (io, duration) = (self.runner.io_mut(), started_at.elapsed());
+        io.statistics.step_duration.record_duration(duration);
+        io.delays.record_step(now.monotonic, duration);
         self.finish_step(step)
     }
 
@@ -374,6 +383,7 @@ impl<M: Machine> Driver<M> {
                     self.network.mark_authenticated(link, invitation)
                 }
                 Output::SetLiveness { link, liveness } => self.network.set_liveness(link, liveness),
+                Output::Probe { link } => self.network.probe_link(link),
                 Output::Close { link } => self.network.close(link),
                 Output::Reply { request, reply } => self.requests.send_reply(request, reply),
             }

@@ -17,7 +17,7 @@ pub use self::workers::{WorkItem, WorkerTask, Workers};
 use crate::expiry_clock::ExpiryClock;
 use crate::monitoring::DriverStatistics;
 use crate::random::Generator;
-use crate::scheduling::StepBudget;
+use crate::scheduling::{ProcessDelays, StepBudget};
 use crate::store::{CommitNumber, Store};
 use crate::token_bucket::Rate;
 
@@ -77,7 +77,7 @@ pub enum Input<C> {
         /// Whether a dial found no process at the hub's address.
         is_refused: bool,
     },
-    /// Follows each keepalive and each change, on the links that this process dialed.
+    /// Follows each keepalive, answered probe and change, on the links that this process dialed.
     LinkStatus {
         link: LinkId,
         status: LinkStatus,
@@ -106,6 +106,7 @@ pub enum Output<R> {
     Send { link: LinkId, frame: Frame },
     MarkAuthenticated { link: LinkId, invitation: Option<InvitationId> },
     SetLiveness { link: LinkId, liveness: Liveness },
+    Probe { link: LinkId },
     Close { link: LinkId },
     Reply { request: RequestId, reply: R },
 }
@@ -161,6 +162,8 @@ pub struct Io<R> {
     pub rng: Generator,
     pub budget: StepBudget,
     pub workers: Workers,
+    /// Only a hub measures its pauses.
+    pub delays: ProcessDelays,
     /// False while the driver refuses commands or leaves them unread, because of the disk.
     pub accepts_commands: bool,
     /// For reports only: a decision that depended on it would not be deterministic.
@@ -191,6 +194,7 @@ impl<R> Io<R> {
             rng: rng.into(),
             budget: StepBudget::default(),
             workers: Workers::default(),
+            delays: ProcessDelays::default(),
             accepts_commands: true,
             statistics: DriverStatistics::default(),
             last_link: LinkId(0),
@@ -237,6 +241,12 @@ impl<R> Io<R> {
 
     pub fn set_liveness(&mut self, link: LinkId, liveness: Liveness) {
         self.early_outputs.push(Output::SetLiveness { link, liveness });
+    }
+
+    /// Has an [`Input::LinkStatus`] follow the next byte on the dialed `link`. A running peer sends one
+    /// within a round trip, or within 200 ms more if it has paused reading.
+    pub fn probe_link(&mut self, link: LinkId) {
+        self.early_outputs.push(Output::Probe { link });
     }
 
     /// Closes `link` after delivering the frames sent before this call. From the next step on, its

@@ -149,6 +149,9 @@ impl Connection {
             if let Some(forwarding) = forwarding {
                 return Err(Box::pin(self.run_tunnel(&forwarding)).await);
             }
+            if std::mem::take(&mut self.sink.shared.lock().is_probe_requested) {
+                self.monitor.start_probe();
+            }
             let has_unsent_data =
                 self.write_chunks().or_else(|error| self.read_after_error(error))?;
             let may_read = self.check_read_allowed()?;

@@ -40,6 +40,7 @@ pub struct LivenessMonitor {
     ack_deadline: Option<Instant>,
     stall_deadline: Option<Instant>,
     is_stalled: bool,
+    is_probing: bool,
     has_new_status: bool,
     interval_count: u32,
     silent_interval_count: u32,
@@ -76,6 +77,12 @@ impl LivenessMonitor {
         signals
     }
 
+    /// Has the next read report the status.
+    pub fn start_probe(&mut self) {
+        self.is_probing = true;
+        self.request_echo();
+    }
+
     pub fn record_large_write(&mut self, now: Instant) {
         self.unconfirmed_large_write_at = Some(now);
     }
@@ -83,6 +90,7 @@ impl LivenessMonitor {
     /// Records that bytes arrived. `is_incomplete` means that they end within a frame.
     pub fn handle_read(&mut self, now: Instant, signals: SignalSet, is_incomplete: bool) {
         (self.silent_interval_count, self.stall_deadline) = (0, None);
+        self.has_new_status |= std::mem::take(&mut self.is_probing);
         if is_incomplete || signals.contains(Signal::AckRequest) {
             self.ack_deadline.get_or_insert(now + ACK_DELAY);
         }
@@ -274,6 +282,20 @@ mod tests {
             (pair.sends_frames[ACCEPTOR], pair.is_blocked[sender]) = (false, false);
             pair.run_for(1).unwrap();
             assert!(matches!(pair.statuses[1..], [(_, LinkStatus::Responsive { .. })]));
+        }
+    }
+
+    #[test]
+    fn probe_is_answered_by_any_byte_and_only_by_one() {
+        for (is_congested, is_blocked, expected_count) in
+            [(false, false, 1), (true, false, 1), (false, true, 0)]
+        {
+            let mut pair = Pair::connect(Liveness::Active);
+            (pair.is_congested[ACCEPTOR], pair.is_blocked[ACCEPTOR]) = (is_congested, is_blocked);
+            pair.ends[DIALER].start_probe();
+            pair.run_for(1).unwrap();
+            pair.statuses.retain(|(_, status)| *status != LinkStatus::Stalled);
+            assert_eq!(pair.statuses.len(), expected_count);
         }
     }
 

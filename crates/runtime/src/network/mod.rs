@@ -180,6 +180,13 @@ impl Network {
         }
     }
 
+    pub fn probe_link(&mut self, link: LinkId) {
+        if let Some(Link { shared, .. }) = self.links.get(&link) {
+            shared.lock().is_probe_requested = true;
+            shared.changed.notify_one();
+        }
+    }
+
     pub fn send(&mut self, link: LinkId, frame: &Frame) {
         let Some(Link { shared, is_closed: false, .. }) = self.links.get(&link) else { return };
         if let Err(error) = enqueue_frame(shared, &self.events, frame) {

@@ -41,6 +41,8 @@ pub struct LinkState {
     pub is_read_paused: bool,
     pub is_authenticated: bool,
     pub liveness: Liveness,
+    /// Set by the machine, and taken by the task.
+    pub is_probe_requested: bool,
     pub is_closing: bool,
     /// Set by the machine, and taken by the task.
     pub forwarding: Option<Forwarding>,

@@ -3,10 +3,12 @@
 use std::cmp::Reverse;
 
 use zoweave_protocol::Instant;
+use zoweave_runtime::LinkId;
 use zoweave_runtime::machine::{LinkStatus, Liveness};
 use zoweave_runtime::network::{MAX_SILENT_INTERVALS, PASSIVE_KEEPALIVE_INTERVALS, STALL_MARGIN};
 
 use super::{Arrival, EndId, EndState, Network, Packet, Timer};
+use crate::Host;
 
 impl Network {
     pub(super) fn check_keepalives(&mut self, now: Instant) {
@@ -58,12 +60,26 @@ impl Network {
         }
     }
 
+    pub fn probe_link(&mut self, host: Host, link: LinkId, now: Instant) {
+        let Some(&id) = self.open_ends.get(&(host, link)) else { return };
+        self.get_end_mut(id).is_probing = true;
+        self.timers.push(Reverse((now + self.ends[&id].round_trip, id, Timer::Echo)));
+        self.expect_answer(id, now);
+    }
+
+    pub(super) fn report_echo(&mut self, id: EndId) -> Option<Arrival> {
+        let is_answered = self.ends.get(&id)?.is_probing
+            && self.ends[&id.peer()].state != EndState::Closed
+            && !self.is_impaired(id);
+        is_answered.then(|| self.report_status(id))?
+    }
+
     /// Returns the current status for the dialer's end `id`.
     pub(super) fn report_status(&mut self, id: EndId) -> Option<Arrival> {
         let EndState::Open(link) = self.ends.get(&id)?.state else { return None };
         let is_stalled = self.is_impaired(id);
         let end = self.get_end_mut(id);
-        (end.is_stalled, end.has_status_timer) = (is_stalled, false);
+        (end.is_stalled, end.has_status_timer, end.is_probing) = (is_stalled, false, false);
         if end.liveness == Liveness::Passive {
             end.silent_interval_count = 0;
         }
@@ -75,7 +91,7 @@ impl Network {
 
     pub(super) fn report_recoveries(&mut self, now: Instant) {
         let is_recovered = |id: &&EndId| {
-            self.ends[id].is_stalled
+            (self.ends[id].is_stalled || self.ends[id].is_probing)
                 && self.ends[&id.peer()].state != EndState::Closed
                 && !self.is_impaired(**id)
         };

@@ -88,6 +88,7 @@ struct End {
     silent_interval_count: u32,
     is_timed_out: bool,
     is_stalled: bool,
+    is_probing: bool,
     has_status_timer: bool,
 }
 
@@ -96,6 +97,8 @@ enum Timer {
     /// The end's transmitter completes its chunk.
     Chunk,
     Status,
+    /// The echo of a probe is due.
+    Echo,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -236,6 +239,7 @@ impl Network {
                     silent_interval_count: 0,
                     is_timed_out: false,
                     is_stalled: false,
+                    is_probing: false,
                     has_status_timer: false,
                 },
             );
@@ -404,10 +408,11 @@ impl Network {
             && time <= now
         {
             self.timers.pop();
-            if timer == Timer::Status {
-                return self.report_status(id);
+            match timer {
+                Timer::Status => return self.report_status(id),
+                Timer::Echo => return self.report_echo(id),
+                Timer::Chunk => self.transmit_chunk(id, now),
             }
-            self.transmit_chunk(id, now);
             return None;
         }
         let Reverse((_, id)) = self.arrivals.pop()?;
