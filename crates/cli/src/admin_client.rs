@@ -47,6 +47,18 @@ impl AdminClient {
         }
     }
 
+    /// Returns false if the hub is not running.
+    pub async fn set_drained(&self, is_drained: bool) -> Result<bool> {
+        let result = match is_drained {
+            true => self.0.put_empty::<HubStatus>("/v1/drain").await,
+            false => self.0.delete("/v1/drain").await,
+        };
+        match result {
+            Err(Error::Connect { .. }) => Ok(false),
+            result => Ok(result.map(|_| true)?),
+        }
+    }
+
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         match self.0.get(path).await {
             Err(Error::Connect { url, cause }) => {

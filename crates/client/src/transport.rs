@@ -123,6 +123,11 @@ impl Client {
         self.send_request(Method::GET, path, Vec::new(), 0).await
     }
 
+    /// Sends a PUT request without a body to a path that has no method of its own.
+    pub async fn put_empty<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        self.send_request(Method::PUT, path, Vec::new(), 0).await
+    }
+
     /// Sends a DELETE request to a path that has no method of its own.
     pub async fn delete<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         self.send_request(Method::DELETE, path, Vec::new(), 0).await

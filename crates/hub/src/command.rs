@@ -21,6 +21,7 @@ pub enum Command {
     ReadUndeliveredAlerts { last_delivered: Option<u64> },
     WaitForFederation { known_version: u32 },
     RevokeInvitation(InvitationId),
+    SetDrained(bool),
 }
 
 #[derive(Debug)]

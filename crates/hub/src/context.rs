@@ -36,6 +36,8 @@ pub struct HubConfig {
     pub peer_addresses: BTreeMap<String, String>,
     pub session_limits: SessionLimits,
     pub revoked_invitations: BTreeSet<InvitationId>,
+    /// Whether the operator has drained the hub.
+    pub is_drained: bool,
     pub quotas: Quotas,
     /// What this hub forwards for any one hub and its nodes. 0 refuses all tunnels.
     pub tunnel_bytes_per_second: u64,
@@ -75,6 +77,7 @@ impl HubConfig {
             peer_addresses: BTreeMap::new(),
             session_limits: SessionLimits::default(),
             revoked_invitations: BTreeSet::new(),
+            is_drained: false,
             quotas: Quotas::default(),
             tunnel_bytes_per_second: Self::DEFAULT_TUNNEL_BYTES_PER_SECOND,
             max_tunnel_count: Self::MAX_TUNNEL_COUNT,

@@ -219,6 +219,10 @@ impl Components {
                 let link_count = context.close_invitation_links(context.hub_id, id);
                 return context.io.reply(request, Reply::InvitationRevoked { link_count });
             }
+            Command::SetDrained(is_drained) => {
+                self.views.set_drained(is_drained);
+                Reply::Status(HubStatus::collect(context, self).into())
+            }
             Command::WaitForFederation { known_version } => {
                 return self.federation.updater.wait_for_update(request, known_version);
             }

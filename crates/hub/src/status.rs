@@ -31,6 +31,8 @@ pub struct HubStatus {
     pub federation_version: u32,
     /// Whether that version no longer lists the hub.
     pub is_removed: bool,
+    /// Whether the hub leaves its groups to other members, at its operator's request.
+    pub is_drained: bool,
     /// The hub's state in its own group.
     pub state: WitnessStatus,
     /// One finding per health check. The first is that of the check `process`.
@@ -158,10 +160,11 @@ impl HubStatus {
             time: context.io.now.wall,
             federation_version: context.federation.version(),
             is_removed: group.is_none(),
+            is_drained: components.views.is_drained(),
             state: witness.status(),
             findings: components.assess_health(context),
             groups: witness.list_groups(context),
-            views: components.views.list_statuses(),
+            views: components.views.list_statuses(context),
             cosigner_threshold: rounds.threshold.into(),
             spare_cosigner_count: rounds.count_spare_cosigners(),
             attached_agent_count: sessions.count_attached_agents(),
@@ -196,6 +199,13 @@ impl HubStatus {
             && self.has_settled_views()
     }
 
+    /// Whether other members have started a view in each group whose nodes reach this hub.
+    pub fn has_handed_over(&self) -> bool {
+        let has_successor =
+            |status: &ViewStatus| status.view.is_some_and(|view| view.primary != self.id);
+        self.views.iter().all(|status| !status.has_nodes || has_successor(status))
+    }
+
     pub fn describe_readiness(&self) -> String {
         let state = self.findings.first().map_or("", |finding| &finding.message);
         match self.is_ready() && !self.has_settled_views() {
@@ -209,7 +219,10 @@ impl HubStatus {
             view.is_voting
                 && view.is_trusted
                 && !view.is_copying
-                && (view.is_serving || view.home != self.id)
+                && (view.is_serving
+                    || view.home != self.id
+                    || self.is_drained
+                    || view.slowness.is_some())
         })
     }
 }

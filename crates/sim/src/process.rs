@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::fmt::Debug;
+use std::time::Duration;
 
 use rand::RngExt;
 use zoweave_protocol::{Instant, Now, PublicKey, Timestamp};
@@ -76,6 +77,8 @@ pub(crate) struct Hardware {
     /// If present, each sync adds a backup.
     pub disk_states: Option<Vec<Backup>>,
     pub clock_offset_ms: i64,
+    /// Added to each sync.
+    pub sync_delay: Duration,
     pub max_step_write_count: usize,
 }
 
@@ -219,7 +222,8 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Process<M> {
         if run.sync.is_none() && batch_count > 0 {
             let deadline = *run.lazy_sync_deadline.get_or_insert(world.now + LAZY_SYNC_DELAY);
             if run.runner.is_waiting_for_sync() || deadline <= world.now {
-                run.sync = Some((world.draw_deadline(|timing| &timing.sync_latency), batch_count));
+                let end = world.draw_deadline(|timing| &timing.sync_latency);
+                run.sync = Some((end + self.hardware.sync_delay, batch_count));
                 run.lazy_sync_deadline = None;
                 self.hardware.disk.start_sync();
             }

@@ -11,6 +11,7 @@ use zoweave_hub::status::HubStatus;
 use zoweave_runtime::http::format_local_url;
 
 use super::backup::{BackupArguments, Owner, RestoreArguments};
+use super::drain::set_drained;
 use super::federation::LocationArguments;
 use super::hub_alerts::print_alerts;
 use super::invitation;
@@ -36,6 +37,10 @@ pub enum HubCommand {
         #[arg(long)]
         wait: bool,
     },
+    /// Hand over all groups to other hubs, and take none back until `zoweave hub undrain`
+    Drain { directory: PathBuf },
+    /// Let a drained hub serve its agents again
+    Undrain { directory: PathBuf },
     /// List the running hub's latest alerts, oldest first, and what to do about each kind
     Alerts {
         directory: PathBuf,
@@ -109,6 +114,8 @@ impl HubCommand {
             Self::Status { directory, wait } => {
                 print_status(&HubDirectory::load(&directory)?, wait, output).await
             }
+            Self::Drain { directory } => set_drained(&directory, true, output).await,
+            Self::Undrain { directory } => set_drained(&directory, false, output).await,
             Self::Alerts { directory, all } => {
                 print_alerts(&HubDirectory::load(&directory)?, all, output).await
             }

@@ -10,6 +10,7 @@ mod contact;
 mod demo;
 mod directory;
 mod doctor;
+mod drain;
 mod federation;
 mod gateway;
 mod hub;

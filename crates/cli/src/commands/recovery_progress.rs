@@ -51,7 +51,7 @@ pub async fn wait_for_node(directory: &NodeDirectory) -> Result<NodeStatus> {
 }
 
 /// `poll` returns a line of progress, and the result once there is one.
-async fn follow_progress<T>(
+pub async fn follow_progress<T>(
     timeout: Duration,
     poll: impl AsyncFn() -> Result<(String, Option<T>)>,
 ) -> Result<T> {
@@ -68,8 +68,5 @@ async fn follow_progress<T>(
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-    bail!(
-        "not recovered within recovery_timeout = {}: {last_progress}",
-        humantime::format_duration(timeout)
-    )
+    bail!("timed out after {}: {last_progress}", humantime::format_duration(timeout))
 }

@@ -58,17 +58,22 @@ impl Assessor<'_> {
     /// Returns one finding per check.
     pub fn assess_health(&self) -> Vec<Finding> {
         let rounds = self.witness.report_rounds(self.context);
-        let (statuses, federation) = (self.views.list_statuses(), &*self.context.federation);
+        let (statuses, federation) =
+            (self.views.list_statuses(self.context), &*self.context.federation);
         let (own, others): (Vec<_>, Vec<_>) =
-            statuses.into_iter().partition(|status| status.home == self.context.hub_id);
+            statuses.iter().cloned().partition(|status| status.home == self.context.hub_id);
+        let is_drained = self.views.is_drained();
         vec![
             Finding::new("process", self.check_process()),
             assess_quorum(&rounds, federation),
-            Finding::new("view", views::check_own_view(own.first(), federation)),
+            Finding::new("view", views::check_own_view(own.first(), is_drained, federation)),
             views::check_guest_groups(&others, federation),
             Finding::new("hub_key", self.check_hub_key()),
             Finding::new("storage", self.check_storage()),
             Finding::new("peers", self.check_peers()),
+            Finding::new("drain", views::check_drain(&statuses, is_drained, federation)),
+            Finding::new("speed", views::check_speed(&statuses, federation)),
+            Finding::new("followers", views::check_followers(&statuses, federation)),
         ]
     }
 

@@ -6,7 +6,7 @@ use axum::extract::{Path, Request, State};
 use axum::http::StatusCode;
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{delete, get};
+use axum::routing::{delete, get, put};
 use axum::{Json, Router};
 use tokio::sync::Mutex;
 use zoweave_protocol::{AgentId, Digest, InvitationId};
@@ -17,6 +17,7 @@ use zoweave_runtime::{Handle, RequestError};
 use super::alerts::AlertSummary;
 use super::metrics::build_metrics;
 use super::{HubDirectory, InvitationRecord, console, queries};
+use crate::status::HubStatus;
 use crate::{Command, Reply};
 
 /// Runs a command, and yields the value in the given variant of [`Reply`].
@@ -42,7 +43,7 @@ impl AdminState {
     pub async fn read_invitations(&self) -> Result<Vec<InvitationRecord>, AdminError> {
         let directory = self.directory.clone();
         let read = tokio::task::spawn_blocking(move || directory.list_invitations());
-        read.await.expect("reading files does not panic").map_err(AdminError::InvitationFile)
+        read.await.expect("reading files does not panic").map_err(AdminError::File)
     }
 }
 
@@ -50,6 +51,10 @@ pub(super) fn build_router(hub: Handle<Command, Reply>, directory: HubDirectory)
     let state = Arc::new(AdminState { hub, alert_summary: Mutex::default(), directory });
     queries::build_router()
         .route("/v1/invitations/{id}", delete(revoke_invitation))
+        .route(
+            "/v1/drain",
+            put(|state| set_drained(state, true)).delete(|state| set_drained(state, false)),
+        )
         .route_layer(middleware::from_fn_with_state(state.clone(), check_token))
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(check_readiness))
@@ -95,13 +100,25 @@ async fn revoke_invitation(
 ) -> Result<Json<serde_json::Value>, AdminError> {
     let record = state.directory.record_revocation(id);
     let reply = state.hub.request(Command::RevokeInvitation(id)).await?;
-    record.map_err(AdminError::InvitationFile)?;
+    record.map_err(AdminError::File)?;
     match reply {
         Reply::InvitationRevoked { link_count } => {
             Ok(Json(serde_json::json!({ "closed_link_count": link_count })))
         }
         _ => Err(AdminError::UnexpectedReply),
     }
+}
+
+async fn set_drained(
+    State(state): State<Arc<AdminState>>,
+    is_drained: bool,
+) -> Result<Json<Box<HubStatus>>, AdminError> {
+    // The machine shares this thread, and the disk may be the reason for the drain.
+    let directory = state.directory.clone();
+    let record = tokio::task::spawn_blocking(move || directory.record_drained(is_drained));
+    let status = run_command!(state, Command::SetDrained(is_drained), Status)?;
+    record.await.expect("writing a file does not panic").map_err(AdminError::File)?;
+    Ok(Json(status))
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -119,7 +136,7 @@ pub(super) enum AdminError {
     #[error("the admin token file is unreadable")]
     UnreadableToken(#[from] std::io::Error),
     #[error(transparent)]
-    InvitationFile(std::io::Error),
+    File(std::io::Error),
     #[error("the hub's reply does not match the command")]
     UnexpectedReply,
 }
@@ -133,7 +150,7 @@ impl IntoResponse for AdminError {
                 (StatusCode::NOT_FOUND, "not_found")
             }
             Self::Unavailable(_) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
-            Self::UnreadableToken(_) | Self::InvitationFile(_) | Self::UnexpectedReply => {
+            Self::UnreadableToken(_) | Self::File(_) | Self::UnexpectedReply => {
                 (StatusCode::INTERNAL_SERVER_ERROR, "internal")
             }
         };

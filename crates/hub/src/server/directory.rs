@@ -18,6 +18,8 @@ use crate::sessions::SessionLimits;
 
 const KEY_FILE: &str = "hub.key";
 const ADMIN_TOKEN_FILE: &str = "admin.token";
+/// It is beside the key, so that a restore of the data does not end a drain.
+const DRAINED_FILE: &str = "drained";
 
 /// The parameters of [`HubDirectory::create`].
 #[derive(Debug, Clone)]
@@ -126,8 +128,23 @@ impl HubDirectory {
             revoked_invitations: invitations
                 .filter_map(|record| record.revoked_at.map(|_| record.id))
                 .collect(),
+            is_drained: self.common.secrets_directory.join(DRAINED_FILE).try_exists()?,
             ..HubConfig::new(key, federation)
         })
+    }
+
+    /// It applies from the hub's next start. A running hub must also be told.
+    pub fn record_drained(&self, is_drained: bool) -> io::Result<()> {
+        let path = self.common.secrets_directory.join(DRAINED_FILE);
+        if is_drained {
+            return files::replace_file(&path, "");
+        }
+        match std::fs::remove_file(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result
+                .map_err(files::add_context("remove", &path))
+                .and_then(|()| files::sync_parent_directory(&path)),
+        }
     }
 
     pub fn key_path(&self) -> PathBuf {

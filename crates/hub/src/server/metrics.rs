@@ -20,6 +20,7 @@ pub(super) fn build_metrics(config: &CommonConfig, status: &HubStatus) -> Metric
         "check",
         severities,
     );
+    metrics.add_gauge("hub_drained", "1 if the operator has drained the hub", status.is_drained);
     let tunnel_count = status.peers.iter().filter(|peer| peer.transit_hub.is_some()).count();
     metrics.add_gauge("tunneled_hubs", "Hubs reached by a tunnel", tunnel_count);
     metrics.add_gauge("hub_forwarded_tunnels", "Tunnels of others", status.forwarded_tunnel_count);

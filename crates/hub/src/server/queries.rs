@@ -112,7 +112,7 @@ async fn list_invitations(state: Admin) -> JsonResult<Vec<InvitationInfo>> {
     let directory = state.directory.clone();
     let task = tokio::task::spawn_blocking(move || directory.merge_revocations(&revoked_ids));
     let records = task.await.expect("merging records does not panic");
-    let listed: Vec<_> = (records.map_err(AdminError::InvitationFile)?.into_iter())
+    let listed: Vec<_> = (records.map_err(AdminError::File)?.into_iter())
         .map(|record| (totals.remove(&record.id).unwrap_or_default(), record))
         .collect();
     let unlisted = totals.into_iter().map(|(id, usage)| (usage, InvitationRecord::unlisted(id)));

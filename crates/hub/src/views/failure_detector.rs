@@ -90,6 +90,17 @@ impl FailureDetector {
         self.peers.entry(peer).or_default().stalled_at = Some(context.io.now.monotonic);
     }
 
+    /// Forgets the delays that a pause of `peer` explains. A hub that pauses should be replaced, and only
+    /// one that is busy should get more time.
+    pub fn discount_pause(&mut self, peer: HubId, pause: Duration) {
+        let delays = self.peers.entry(peer).or_default();
+        for peak in [&mut delays.answer, &mut delays.silence] {
+            if peak.delay <= pause + pause / 2 {
+                *peak = PeakDelay::default();
+            }
+        }
+    }
+
     /// Returns how long `peer` may owe an answer, in the present state of its link.
     pub fn compute_timeout(&self, context: &Context, peer: HubId) -> Duration {
         let delays = self.peers.get(&peer).copied().unwrap_or_default();

@@ -15,11 +15,13 @@ use super::failure_detector::FailureDetector;
 use super::feed::{Feed, FeedStatus};
 use super::group_losses::GroupLosses;
 use super::log::SessionLog;
+use super::measurement::Measurements;
 use super::proposal::Proposal;
 use super::replication::{Leadership, Primary};
 use super::requests::{InboundRequest, Purpose, Requests, build_frame};
 use super::roles::Roles;
 use super::rollback_guard::RollbackGuard;
+use super::slowness::Slowness;
 use super::subscribers::Subscriber;
 use super::voter::Voter;
 use crate::witness::Witness;
@@ -36,6 +38,8 @@ pub(super) struct Member {
     pub log: SessionLog,
     pub roles: Roles,
     pub detector: FailureDetector,
+    pub measurements: Measurements,
+    pub slowness: Slowness,
     pub proposal: Option<Proposal>,
     pub primary: Option<Primary>,
     pub leadership: Option<Leadership>,
@@ -65,7 +69,7 @@ impl Wakeup {
     }
 
     pub fn request_flush_after(&mut self, context: &mut Context, commit: CommitNumber) {
-        self.commit = Some(commit);
+        self.commit = Some(self.commit.map_or(commit, |earlier| earlier.min(commit)));
         context.io.request_step_after(commit);
     }
 
@@ -109,6 +113,8 @@ impl Member {
             group,
             roles: Roles::default(),
             detector: FailureDetector::default(),
+            measurements: Measurements::default(),
+            slowness: Slowness::default(),
             proposal: None,
             primary: None,
             leadership: None,
@@ -133,11 +139,16 @@ impl Member {
         2 * member_count > self.group.cosigners.len() + 1
     }
 
-    pub fn get_status(&self) -> ViewStatus {
+    pub fn get_status(&self, context: &Context) -> ViewStatus {
+        let is_serving = self.get_serving_view().is_some();
         ViewStatus {
             home: self.group.home,
             view: self.voter.votes.installed,
-            is_serving: self.get_serving_view().is_some(),
+            is_serving,
+            has_nodes: self.roles.has_nodes,
+            slowness: self.slowness.get_status(context),
+            slow_followers: if is_serving { self.list_slow_followers(context) } else { Vec::new() },
+            missing_followers: if is_serving { self.list_missing_followers() } else { Vec::new() },
             is_voting: self.voter.is_current(),
             is_trusted: self.log.is_trusted(),
             is_copying: matches!(
@@ -236,6 +247,9 @@ impl Member {
             let reply = self.serve_catch_up();
             self.send_reply(context, &inbound, reply);
         }
+        if let ViewRequest::Measure(survey) = inbound.request {
+            self.record_survey_request(context, inbound.peer, survey);
+        }
         if !self.try_answer_request(context, guard, &inbound) {
             // A late request on a peer's former link must not replace its repetition on the new one.
             let kind = (inbound.link, std::mem::discriminant(&inbound.request));
@@ -284,6 +298,10 @@ impl Member {
                 self.record_heartbeat(context, peer, state.is_leading);
             }
             (Purpose::Counter, ViewReply::Granted) => guard.record_replica(),
+            (Purpose::Ping, _) => self.record_echo(context, &request),
+            (Purpose::Survey, ViewReply::Measured { delay_ms }) => {
+                self.slowness.record_report(delay_ms)
+            }
             (Purpose::Proposal, reply) => self.handle_proposal_reply(context, peer, reply),
             (Purpose::Resignation, reply) => {
                 self.record_resignation_reply(context, reply == ViewReply::Granted)
@@ -301,6 +319,7 @@ impl Member {
         if !self.wakeup.take_due_flush(context) {
             return;
         }
+        self.advance_measurement(context);
         for inbound in std::mem::take(&mut self.deferred_requests) {
             if context.links.get_role(inbound.link).is_some()
                 && !self.try_answer_request(context, guard, &inbound)
@@ -317,6 +336,7 @@ impl Member {
         self.advance_subscribers(context);
         self.replicate_reports(context, guard);
         if self.voter.is_current() && (guard.is_checked() || self.log.is_trusted()) {
+            self.advance_survey(context);
             self.update_roles(context, witness);
         }
         let next_expiry_time = self.log.drop_expired_claims(context);
@@ -430,6 +450,10 @@ impl Member {
             ViewRequest::RecordLoss { min_trusted_number } => {
                 self.raise_min_trusted_number(context, min_trusted_number);
                 true.into()
+            }
+            ViewRequest::Ping { .. } => Decision::Reply(ViewReply::Echo),
+            ViewRequest::Measure(survey) => {
+                self.decide_measurement(context, inbound.received_at, survey)
             }
             ViewRequest::Resign => self.accept_resignation(context, peer).into(),
         }

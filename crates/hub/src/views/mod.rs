@@ -8,6 +8,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | [`roles`], [`failure_detector`] | Decide when to propose a view. They affect only availability. |
+//! | [`slowness`], [`measurement`] | Find out whether this hub is much slower than the other members. |
 //! | [`proposal`], [`voter`] | The two sides of a view change |
 //! | [`positions`] | Selects the log with which a view starts. |
 //! | [`replication`] | Writes reports in batches, and confirms them. |
@@ -23,6 +24,7 @@ mod feed;
 mod group_losses;
 mod log;
 mod log_copy;
+mod measurement;
 mod member;
 pub mod migrations;
 mod positions;
@@ -32,6 +34,7 @@ mod replication;
 mod requests;
 mod roles;
 mod rollback_guard;
+mod slowness;
 mod stored_logs;
 mod subscribers;
 mod voter;
@@ -45,11 +48,14 @@ use zoweave_protocol::wire::view::{RollbackCounter, ViewBody, ViewFrame};
 use zoweave_protocol::{AgentId, Group, HubId, Instant, View};
 use zoweave_runtime::LinkId;
 
+pub use self::measurement::Resource;
 use self::member::Member;
 pub use self::replication::BatchIndex;
 use self::requests::InboundRequest;
+use self::roles::Eligibility;
 use self::rollback_guard::RollbackGuard;
 pub use self::rollback_guard::read_rollback_counter;
+pub use self::slowness::SlownessStatus;
 pub use self::stored_logs::{StoredHead, read_log_claims, read_log_heads, read_log_states};
 use crate::links::LinkRole;
 use crate::witness::Witness;
@@ -60,6 +66,7 @@ pub struct Views {
     /// its next proposer may need the log.
     members: HashMap<HubId, Member>,
     guard: RollbackGuard,
+    is_drained: bool,
 }
 
 /// One group's view, for operators.
@@ -78,12 +85,26 @@ pub struct ViewStatus {
     pub is_copying: bool,
     /// The members whose answers this hub's catch-up or view change waits for.
     pub awaited_members: Vec<HubId>,
+    /// Whether a node of the group has a link to this hub.
+    pub has_nodes: bool,
+    /// Set while this hub leaves the group to faster members.
+    pub slowness: Option<SlownessStatus>,
+    /// Only the primary lists these two.
+    pub slow_followers: Vec<HubId>,
+    pub missing_followers: Vec<HubId>,
+}
+
+impl ViewStatus {
+    pub fn serves_nodes(&self) -> bool {
+        self.is_serving && self.has_nodes
+    }
 }
 
 impl Views {
     pub(crate) fn start(context: &mut Context) -> Self {
         let guard = RollbackGuard::load(&context.io.store);
-        let mut views = Self { members: HashMap::default(), guard };
+        let mut views =
+            Self { members: HashMap::default(), guard, is_drained: context.config.is_drained };
         views.update_groups(context);
         views.check_restore_marks(context);
         views
@@ -187,16 +208,25 @@ impl Views {
         }
     }
 
+    /// A drained hub hands over its groups, and takes over none.
+    pub fn set_drained(&mut self, is_drained: bool) {
+        self.is_drained = is_drained;
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.is_drained
+    }
+
     /// Whether this hub has resigned, and another member may still take over.
     pub fn is_handing_over(&self, home: HubId) -> bool {
         self.members.get(&home).is_some_and(Member::is_handing_over)
     }
 
-    pub fn list_statuses(&self) -> Vec<ViewStatus> {
+    pub fn list_statuses(&self, context: &Context) -> Vec<ViewStatus> {
         self.members
             .values()
             .filter(|member| member.is_in_group())
-            .map(Member::get_status)
+            .map(|member| member.get_status(context))
             .collect()
     }
 
@@ -263,10 +293,10 @@ impl Views {
         self.members.values_mut().for_each(|member| member.advance_catch_up(context));
         self.clear_restore_marks(context, witness);
         self.flush_guard(context);
-        let is_clock_wrong = context.is_clock_wrong();
+        let eligibility =
+            Eligibility { is_clock_wrong: context.is_clock_wrong(), is_drained: self.is_drained };
         for member in self.members.values_mut() {
-            if std::mem::replace(&mut member.roles.is_clock_wrong, is_clock_wrong) != is_clock_wrong
-            {
+            if std::mem::replace(&mut member.roles.eligibility, eligibility) != eligibility {
                 member.wakeup.request_flush();
             }
             member.flush(context, witness, &mut self.guard);

@@ -72,7 +72,6 @@ pub(super) struct Leadership {
 struct UnsyncedWrite {
     log_index: u64,
     commit: CommitNumber,
-    written_at: Instant,
 }
 
 impl Leadership {
@@ -84,8 +83,8 @@ impl Leadership {
     }
 
     fn record_write(&mut self, context: &mut Context, log_index: u64) {
-        let (commit, written_at) = (context.io.request_sync(), context.io.now.monotonic);
-        self.unsynced_writes.push_back(UnsyncedWrite { log_index, commit, written_at });
+        let commit = context.io.request_sync();
+        self.unsynced_writes.push_back(UnsyncedWrite { log_index, commit });
     }
 }
 
@@ -179,19 +178,6 @@ impl Member {
 
     pub fn get_last_unconfirmed_batch(&self) -> Option<BatchIndex> {
         Some(self.primary.as_ref()?.unconfirmed_batches.back()?.batch)
-    }
-
-    /// Returns when the oldest write began that enough followers store, but this hub's disk does not, and
-    /// those followers.
-    pub fn find_overtaken_write(&self, context: &Context) -> Option<(Instant, Vec<HubId>)> {
-        let leadership = self.leadership.as_ref()?;
-        let write = (leadership.unsynced_writes.iter())
-            .find(|write| !context.io.is_durable(write.commit))?;
-        let feeds =
-            self.subscribers.iter().filter(|feed| feed.stored_index >= Some(write.log_index));
-        let followers = Vec::from_iter(feeds.map(|feed| feed.peer));
-        (followers.len() + 1 >= leadership.count_majority())
-            .then_some((write.written_at, followers))
     }
 
     /// Lists the other members that do not store this primary's batches.

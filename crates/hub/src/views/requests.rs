@@ -26,8 +26,10 @@ pub(super) enum Purpose {
     Counter,
     Heartbeat,
     Loss,
+    Ping,
     Proposal,
     Resignation,
+    Survey,
 }
 
 pub(super) struct OpenRequest {

@@ -19,16 +19,27 @@ use crate::{Context, Event};
 const MIN_COMPARED_ROUND_TRIP: Duration = Duration::from_millis(10);
 /// With four round trips, the backup's lead over the other members. It covers a pre-vote and a sync.
 const BACKUP_LEAD: Duration = Duration::from_millis(60);
+/// A member that was slow leaves the others this long to take over.
+const SLOW_MEMBER_DELAY: Duration = Duration::from_secs(1);
+/// A drained home hub serves its group if no other member has for this long.
+const DRAINED_HOME_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Roles {
     /// Whether a node of the group has a link to this hub.
     pub has_nodes: bool,
-    /// Whether the cosigners would reject this hub's rounds, because its clock differs from theirs.
-    pub is_clock_wrong: bool,
+    pub eligibility: Eligibility,
     is_stopping: bool,
     handover: Handover,
     suspected_since: Option<Instant>,
+}
+
+/// What keeps this hub from being the primary of any group.
+#[derive(Default, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Eligibility {
+    /// Whether the cosigners would reject this hub's rounds, because its clock differs from theirs.
+    pub is_clock_wrong: bool,
+    pub is_drained: bool,
 }
 
 #[derive(Default, Clone, Copy, PartialEq, Eq)]
@@ -83,13 +94,17 @@ impl Member {
     }
 
     pub fn can_be_primary(&self, context: &Context) -> bool {
-        !self.roles.is_clock_wrong && !context.io.store.is_disk_full()
+        self.roles.eligibility == Eligibility::default() && !context.io.store.is_disk_full()
+    }
+
+    pub fn must_resign(&self, context: &Context) -> bool {
+        self.roles.is_stopping || !self.can_be_primary(context)
     }
 
     /// Returns whether this member will try to take over.
     pub fn accept_resignation(&mut self, context: &Context, peer: HubId) -> bool {
         self.record_heartbeat(context, peer, false);
-        self.can_take_over(context)
+        self.can_take_over(context) && !self.yields_to_leader(context, peer)
     }
 
     /// The home hub and the leader need no reason. For another member, the voter probes the leader.
@@ -165,6 +180,7 @@ impl Member {
     }
 
     fn poll_cause(&mut self, context: &mut Context, witness: &Witness) -> Option<Cause> {
+        let suspected_since = self.roles.suspected_since.take();
         if self.roles.is_stopping || !(self.primary.is_some() || self.can_take_over(context)) {
             return None;
         }
@@ -173,27 +189,44 @@ impl Member {
                 || view.number < self.losses.min_trusted_number;
             return is_obsolete.then_some(Cause::GroupChange);
         }
-        let Some(leader) = self.get_leader().filter(|&leader| leader != self.hub) else {
-            return Some(Cause::NoLeader);
+        let cause = match self.get_leader().filter(|&leader| leader != self.hub) {
+            None => Some(Cause::NoLeader),
+            Some(_) if self.hub == self.group.home && self.poll_failback(context, witness) => {
+                return Some(Cause::Failback);
+            }
+            Some(leader) => (self.poll_leader(context, leader)).filter(|&cause| {
+                cause != Cause::NoLeader || !self.yields_to_leader(context, leader)
+            }),
         };
-        if self.hub == self.group.home && self.poll_failback(context, witness) {
-            return Some(Cause::Failback);
-        }
-        let cause = self.poll_leader(context, leader);
-        self.roles.suspected_since =
-            cause.and(self.roles.suspected_since.or(Some(context.io.now.monotonic)));
+        self.roles.suspected_since = cause.and(suspected_since.or(Some(context.io.now.monotonic)));
         let deadline = self.roles.suspected_since? + self.compute_takeover_delay(context);
         cause.filter(|_| self.wakeup.poll_deadline(context, deadline))
     }
 
-    /// The other members leave the first attempt to the backup. Nodes join them in the group's order,
-    /// so that order breaks their ties.
+    /// Whether `leader` still serves, and is a better primary although it has resigned.
+    fn yields_to_leader(&self, context: &Context, leader: HubId) -> bool {
+        self.get_followed_view().is_some()
+            && context.links.is_responsive(leader)
+            && (self.roles.eligibility.is_drained || self.is_as_slow_as(context, leader))
+    }
+
+    /// The other members leave the first attempt to the backup. Their ties are broken by the order
+    /// in which nodes join them.
     fn compute_takeover_delay(&self, context: &Context) -> Duration {
+        if self.primary.is_some() || self.group.cosigners.len() == 1 {
+            return Duration::ZERO;
+        } else if self.roles.eligibility.is_drained {
+            return DRAINED_HOME_DELAY;
+        } else if self.slowness.get_status(context).is_some() {
+            return SLOW_MEMBER_DELAY;
+        } else if self.get_leader().is_none_or(|leader| leader == self.hub) {
+            return Duration::ZERO;
+        }
         let Some(view) = self.voter.votes.accepted.filter(|_| !self.is_first_candidate()) else {
             return Duration::ZERO;
         };
         let precedes = |&hub: &HubId| hub != view.primary && context.links.is_responsive(hub);
-        let earlier_cosigners = (self.group.cosigners.iter().copied())
+        let earlier_cosigners = (context.federation.list_successors(self.group.home).into_iter())
             .take_while(|&hub| hub != self.hub)
             .filter(|&hub| hub != view.backup);
         let leads = (earlier_cosigners.chain([view.backup]).filter(precedes))
@@ -211,35 +244,20 @@ impl Member {
     fn poll_failback(&mut self, context: &Context, witness: &Witness) -> bool {
         self.get_followed_view().is_some_and(|view| Some(view) == self.voter.votes.installed)
             && self.can_be_primary(context)
+            && self.slowness.permits_failback(context)
             && witness.has_caught_up(self.hub)
             // The group's mail would wait for the dials.
             && (context.links.get_warm_up_deadline())
                 .is_none_or(|deadline| self.wakeup.poll_deadline(context, deadline))
     }
 
-    /// A primary that stops, whose disk is full or stalled, or whose clock is wrong, resigns. It serves
-    /// until it is deposed.
+    /// A primary that has resigned serves until it is deposed.
     fn update_handover(&mut self, context: &mut Context) {
-        if self.primary.is_none() {
-            return self.roles.handover = Handover::Unneeded;
-        }
-        // Followers whose syncs are outstanding too, or were slow, may share the slow disk.
-        let stall = self.find_overtaken_write(context).filter(|(time, followers)| {
-            let timeouts = followers.iter().map(|&hub| self.detector.compute_timeout(context, hub));
-            timeouts
-                .min()
-                .is_some_and(|timeout| self.wakeup.poll_deadline(context, *time + timeout))
-        });
-        if !self.roles.is_stopping && stall.is_none() && self.can_be_primary(context) {
+        if self.primary.is_none() || !(self.must_resign(context) || self.slowness.is_slow()) {
             self.roles.handover = Handover::Unneeded;
         } else if self.roles.handover == Handover::Unneeded && self.group.cosigners.len() > 1 {
             self.roles.handover = Handover::Requested;
             self.broadcast_request(context, Purpose::Resignation, ViewRequest::Resign);
-            if let Some((time, followers)) = stall {
-                followers
-                    .into_iter()
-                    .for_each(|hub| self.detector.record_delay(context, hub, time));
-            }
         }
     }
 }

@@ -34,7 +34,7 @@ pub(super) struct Subscriber {
     pub stored_index: Option<u64>,
     /// Oldest first.
     unacknowledged_frames: VecDeque<SentFrame>,
-    unacknowledged_bytes: usize,
+    pub unacknowledged_bytes: usize,
     /// From a frame to its acknowledgement.
     pub latency: RoundTripEstimator,
     /// When the receiver gets the batches that were withheld from it.
@@ -68,10 +68,13 @@ impl Subscriber {
 
     /// Returns how long an acknowledgement is expected to take. An overdue one raises that at once.
     pub fn estimate_latency(&self, now: Instant) -> Duration {
+        self.measure_wait(now).max(self.latency.smoothed())
+    }
+
+    /// Returns the age of the oldest unacknowledged frame.
+    pub fn measure_wait(&self, now: Instant) -> Duration {
         let oldest = self.unacknowledged_frames.front();
-        oldest
-            .map_or(Duration::ZERO, |frame| now.duration_since(frame.sent_at))
-            .max(self.latency.smoothed())
+        oldest.map_or(Duration::ZERO, |frame| now.duration_since(frame.sent_at))
     }
 
     /// Sends batches until `window_bytes` are unacknowledged. Returns false, and closes the feed, if the

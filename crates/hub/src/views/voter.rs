@@ -113,7 +113,8 @@ impl Member {
     pub fn describe_voter(&self, context: &Context) -> VoterStatus {
         VoterStatus {
             catch_up_count: self.voter.catch_up_count,
-            can_be_primary: self.can_be_primary(context),
+            can_be_primary: self.can_be_primary(context)
+                && self.slowness.get_status(context).is_none(),
             trust: self.log.get_trust(),
             min_trusted_number: self.losses.min_trusted_number,
         }

@@ -37,7 +37,7 @@ impl GroupLinks {
         self.tickets = load_tickets(context, &self.invitation);
         if let Some(joined) = self.slots.first().and_then(|slot| slot.joined)
             && self.primary == self.invitation.hub
-            && self.tickets.len() < list_cosigners(context, &self.invitation).len()
+            && self.tickets.len() < context.federation.list_successors(self.invitation.hub).len()
         {
             context.io.send(joined.link, TunnelFrame::RequestTickets);
         }
@@ -67,9 +67,11 @@ impl GroupLinks {
 
 fn select_tickets(context: &Context, invitation: &Invitation, tickets: Vec<Ticket>) -> Vec<Ticket> {
     let find_ticket = |member: &HubId| tickets.iter().find(|ticket| ticket.member == *member);
-    list_cosigners(context, invitation).iter().filter_map(find_ticket).cloned().collect()
-}
-
-fn list_cosigners<'a>(context: &'a Context, invitation: &Invitation) -> &'a [HubId] {
-    context.federation.get_group(invitation.hub).map_or(&[], |group| &group.cosigners)
+    context
+        .federation
+        .list_successors(invitation.hub)
+        .iter()
+        .filter_map(find_ticket)
+        .cloned()
+        .collect()
 }

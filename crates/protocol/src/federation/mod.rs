@@ -123,6 +123,15 @@ impl Federation {
         })
     }
 
+    /// Lists the cosigners of `home` in the order in which they replace it: those in its area first.
+    pub fn list_successors(&self, home: HubId) -> Vec<HubId> {
+        let get_area = |hub| self.file().get_area(self.get_hub(hub)?);
+        let mut cosigners =
+            self.get_group(home).map(|group| group.cosigners.clone()).unwrap_or_default();
+        cosigners.sort_by_cached_key(|&hub| get_area(hub) != get_area(home));
+        cosigners
+    }
+
     pub fn get_group(&self, home: HubId) -> Option<&Group> {
         self.0.groups.get(&home)
     }

@@ -99,6 +99,22 @@ pub enum ViewRequest {
     RecordLoss {
         min_trusted_number: u64,
     },
+    /// Answered by [`ViewReply::Echo`].
+    Ping {
+        padding: Vec<u8>,
+    },
+    /// Asks how fast the member would be as the primary.
+    Measure(Survey),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Survey {
+    /// The sender's own delay, if its last survey found it slow.
+    pub slow_delay_ms: Option<u32>,
+    /// The sender's longest pause since that survey.
+    pub longest_pause_ms: u32,
+    /// What each ping must carry, so that a lack of bandwidth delays it like the sender's batches.
+    pub padding_bytes: u16,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -114,6 +130,10 @@ pub enum ViewReply {
     /// Also refuses any request other than [`ViewRequest::ReadState`].
     State(Box<VoterState>),
     PreVoted(VoterStatus),
+    Echo,
+    Measured {
+        delay_ms: u32,
+    },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -317,8 +317,12 @@ impl<R> Io<R> {
 
     /// Returns whether outputs have waited for [`DISK_STALL_THRESHOLD`] without any completed sync.
     pub fn is_disk_stalled(&self) -> bool {
-        self.sync_awaited_since
-            .is_some_and(|time| time + DISK_STALL_THRESHOLD <= self.now.monotonic)
+        self.measure_sync_wait() >= DISK_STALL_THRESHOLD
+    }
+
+    /// Returns how long outputs have waited without any completed sync.
+    pub fn measure_sync_wait(&self) -> std::time::Duration {
+        self.now.monotonic.duration_since(self.sync_awaited_since.unwrap_or(self.now.monotonic))
     }
 
     /// Returns `N` bytes from `rng`, for identifiers and key seeds.

@@ -372,6 +372,12 @@ impl Network {
         }
     }
 
+    pub fn remove_round_trip(&mut self, first: Host, second: Host, round_trip: Duration) {
+        for path in [(first, second), (second, first)] {
+            *self.distance_delays.entry(path).or_default() -= round_trip / 2;
+        }
+    }
+
     pub fn set_filter(&mut self, key: FilterKey, filter: Option<FrameFilter>, now: Instant) {
         match filter {
             Some(filter) => self.filters.insert(key, filter),

@@ -138,6 +138,11 @@ impl Simulation {
         self.control_host(host, |process, _| process.hardware().clock_offset_ms = offset_ms);
     }
 
+    /// Adds `delay` to each sync of `host`.
+    pub fn set_sync_delay(&mut self, host: Host, delay: Duration) {
+        self.control_host(host, |process, _| process.hardware().sync_delay = delay);
+    }
+
     pub fn set_disk_full(&mut self, host: Host, is_full: bool) {
         self.disk_mut(host).free_space =
             if is_full { FreeSpace::OnlyReserve } else { FreeSpace::All };
@@ -225,6 +230,11 @@ impl Simulation {
     /// Lengthens the round trip between two hosts. A dial takes two such round trips.
     pub fn add_round_trip(&mut self, first: Host, second: Host, round_trip: Duration) {
         self.world.network.add_round_trip(first, second, round_trip);
+    }
+
+    /// Undoes [`Self::add_round_trip`].
+    pub fn remove_round_trip(&mut self, first: Host, second: Host, round_trip: Duration) {
+        self.world.network.remove_round_trip(first, second, round_trip);
     }
 
     /// Empties the disks of `home` and of enough cosigners for a majority. Each copies the key logs before

@@ -22,6 +22,7 @@ mod relay;
 mod rollbacks;
 mod round_trips;
 mod session_log;
+mod slow_members;
 mod steady_state;
 mod store;
 mod tunnels;

@@ -1,0 +1,376 @@
+//! How long a group of six waits for a member that has failed, is slow or is drained. Its hubs are 2 ms
+//! apart, and each of its two nodes has an agent.
+
+use std::time::Duration;
+
+use zoweave_hub::Command;
+use zoweave_hub::health::Severity;
+use zoweave_protocol::{Instant, View};
+use zoweave_sim::{Agent, Host, Options, Simulation, StopKind};
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+const SECOND: Duration = Duration::from_secs(1);
+const SEND_INTERVAL: Duration = Duration::from_millis(20);
+/// Without a fault, as measured in whole intervals.
+const NORMAL_WAIT: Duration = Duration::from_millis(40);
+const HOME: usize = 0;
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Fault {
+    SlowDisk(Duration),
+    SlowLinks(Duration),
+    /// Bytes per second on each link to another hub.
+    LowBandwidth(u64),
+    /// The pause and the period.
+    Pauses(Duration, Duration),
+}
+
+const FAULTS: [Fault; 6] = [
+    Fault::SlowDisk(Duration::from_millis(100)),
+    Fault::SlowDisk(Duration::from_secs(20)),
+    Fault::SlowLinks(Duration::from_millis(400)),
+    Fault::LowBandwidth(4000),
+    Fault::Pauses(Duration::from_millis(80), Duration::from_millis(100)),
+    Fault::Pauses(Duration::from_millis(300), Duration::from_millis(600)),
+];
+
+struct Group {
+    simulation: Simulation,
+    agents: [Agent; 2],
+    /// The hub, its pause, the period, and the start of the first.
+    pauses: Vec<(usize, Duration, Duration, Instant)>,
+}
+
+impl Group {
+    fn start(seed: u64) -> Self {
+        Self::start_with(seed, |_| {})
+    }
+
+    fn start_with(seed: u64, configure: impl FnOnce(&mut Simulation)) -> Self {
+        let options =
+            Options { seed, hub_count: 6, node_hubs: vec![HOME; 2], ..Options::default() };
+        let mut simulation = Simulation::new(options);
+        configure(&mut simulation);
+        simulation.start_stopped_hosts();
+        let agents =
+            [(0, "alice"), (1, "bob")].map(|(node, name)| simulation.create_agent(node, name));
+        let mut group = Self { simulation, agents, pauses: Vec::new() };
+        group.measure_longest_wait(5 * SECOND + 37 * MILLISECOND * seed as u32);
+        group
+    }
+
+    fn set_fault(&mut self, hub: usize, fault: Fault, is_active: bool) {
+        let (simulation, host) = (&mut self.simulation, Host::Hub(hub));
+        let others = (0..6).filter(|&other| other != hub).map(Host::Hub);
+        match fault {
+            Fault::SlowDisk(delay) => simulation.set_sync_delay(host, delay * is_active.into()),
+            Fault::SlowLinks(delay) if is_active => {
+                others.for_each(|other| simulation.add_round_trip(host, other, delay))
+            }
+            Fault::SlowLinks(delay) => {
+                others.for_each(|other| simulation.remove_round_trip(host, other, delay))
+            }
+            Fault::LowBandwidth(rate) => {
+                for (sender, receiver) in others.flat_map(|other| [(host, other), (other, host)]) {
+                    simulation.set_bandwidth(sender, receiver, rate * u64::from(is_active));
+                }
+            }
+            Fault::Pauses(pause, period) if is_active => {
+                self.pauses.push((hub, pause, period, simulation.now()))
+            }
+            Fault::Pauses(..) => {
+                self.pauses.retain(|(paused_hub, ..)| *paused_hub != hub);
+                simulation.resume_host(host);
+            }
+        }
+    }
+
+    fn run_interval(&mut self) {
+        for &(hub, pause, period, start) in &self.pauses {
+            let phase =
+                self.simulation.now().duration_since(start).as_millis() % period.as_millis();
+            match phase < pause.as_millis() {
+                true => self.simulation.pause_host(Host::Hub(hub)),
+                false => self.simulation.resume_host(Host::Hub(hub)),
+            }
+        }
+        self.simulation.run_for(SEND_INTERVAL);
+    }
+
+    /// Sends a message per interval for `duration`, and returns the longest wait for the handler,
+    /// rounded up to that interval.
+    fn measure_longest_wait(&mut self, duration: Duration) -> Duration {
+        let count_handled =
+            |group: &Self| group.simulation.history().list_handled_messages(1).len() as u32;
+        let (first_index, send_count) =
+            (count_handled(self), duration.div_duration_f64(SEND_INTERVAL) as u32);
+        let mut longest_wait = Duration::ZERO;
+        for interval_count in 1.. {
+            let handled_count = count_handled(self) - first_index;
+            if handled_count == send_count {
+                break;
+            }
+            longest_wait = longest_wait.max(SEND_INTERVAL * (interval_count - handled_count));
+            assert!(longest_wait < 60 * SECOND, "message {handled_count} was not handled");
+            if interval_count <= send_count {
+                self.simulation.send_message(&self.agents[0], &self.agents[1], "hello");
+            }
+            self.run_interval();
+        }
+        longest_wait
+    }
+
+    /// Returns the latest view that `observer` knows.
+    fn get_view(&mut self, observer: usize) -> View {
+        let (home, status) =
+            (self.simulation.hub_id(HOME), self.simulation.get_hub_status(observer));
+        status.views.iter().find(|status| status.home == home).unwrap().view.unwrap()
+    }
+
+    fn find_primary(&mut self, observer: usize) -> usize {
+        let primary = self.get_view(observer).primary;
+        self.simulation.federation().get_index(primary).unwrap()
+    }
+
+    fn find_backup(&mut self) -> usize {
+        let backup = self.get_view(HOME).backup;
+        self.simulation.federation().get_index(backup).unwrap()
+    }
+
+    /// Returns the message of `check` at `hub`, unless it passes.
+    fn find_warning(&mut self, hub: usize, check: &str) -> Option<String> {
+        let findings = self.simulation.get_hub_status(hub).findings;
+        let finding = findings.into_iter().find(|finding| finding.check == check).unwrap();
+        (finding.severity != Severity::Ok).then_some(finding.message)
+    }
+
+    fn set_drained(&mut self, hub: usize, is_drained: bool) {
+        self.simulation.hub_config_mut(hub).is_drained = is_drained;
+        self.simulation.call_hub(hub, Command::SetDrained(is_drained));
+    }
+}
+
+/// Returns a hub that is neither the home hub nor `backup`.
+fn select_observer(backup: usize) -> usize {
+    if backup == 5 { 4 } else { 5 }
+}
+
+#[test]
+fn failover_and_failback_stay_within_their_bounds() {
+    let faults: [(&str, fn(&mut Simulation, Host), u32); 4] = [
+        ("kill", |simulation, host| simulation.stop_host(host, StopKind::Kill), 100),
+        ("stop", |simulation, host| simulation.request_stop(host, StopKind::Graceful), 100),
+        ("pause", Simulation::pause_host, 500),
+        ("power loss", |simulation, host| simulation.stop_host(host, StopKind::PowerLoss), 500),
+    ];
+    for (seed, (name, inject_fault, bound_ms)) in
+        (0..3).flat_map(|seed| faults.map(|fault| (seed, fault)))
+    {
+        let mut group = Group::start(seed);
+        inject_fault(&mut group.simulation, Host::Hub(HOME));
+        let failover_wait = group.measure_longest_wait(2 * SECOND);
+        group.simulation.resume_host(Host::Hub(HOME));
+        group.simulation.start_stopped_hosts();
+        let failback_wait = group.measure_longest_wait(4 * SECOND);
+        println!("{name}: failover_wait={failover_wait:?} failback_wait={failback_wait:?}");
+        assert!(failover_wait <= bound_ms * MILLISECOND && failback_wait <= 100 * MILLISECOND);
+        assert_eq!(group.find_primary(5), HOME);
+    }
+}
+
+#[test]
+fn backup_that_is_down_paused_or_slow_delays_a_failover_little() {
+    let backup_faults: [(&str, fn(&mut Simulation, Host)); 3] = [
+        ("killed", |simulation, host| simulation.stop_host(host, StopKind::Kill)),
+        ("paused", Simulation::pause_host),
+        ("slow", |simulation, host| simulation.set_sync_delay(host, SECOND)),
+    ];
+    for (name, inject_fault) in backup_faults {
+        for (is_paused, bound_ms) in [(false, 200), (true, 700)] {
+            let mut group = Group::start(1);
+            let backup = group.find_backup();
+            inject_fault(&mut group.simulation, Host::Hub(backup));
+            group.measure_longest_wait(SECOND / 5);
+            match is_paused {
+                true => group.simulation.pause_host(Host::Hub(HOME)),
+                false => group.simulation.stop_host(Host::Hub(HOME), StopKind::Kill),
+            }
+            let wait = group.measure_longest_wait(3 * SECOND);
+            println!("backup {name}: is_paused={is_paused} wait={wait:?}");
+            assert!(wait <= bound_ms * MILLISECOND);
+        }
+    }
+}
+
+#[test]
+fn slow_primary_is_replaced_until_it_has_been_healthy() {
+    for fault in FAULTS {
+        let mut group = Group::start(2);
+        let start = group.simulation.now();
+        group.set_fault(HOME, fault, true);
+        while group.find_primary(5) == HOME {
+            assert!(group.simulation.now() < start + 3 * SECOND, "{fault:?}");
+            group.simulation.send_message(&group.agents[1], &group.agents[0], "hello");
+            group.run_interval();
+        }
+        println!("{fault:?}: replaced after {:?}", group.simulation.now().duration_since(start));
+        group.measure_longest_wait(2 * SECOND);
+        let view = group.get_view(5);
+        assert!(group.measure_longest_wait(30 * SECOND) <= NORMAL_WAIT, "{fault:?}");
+
+        group.set_fault(HOME, fault, false);
+        group.measure_longest_wait(5 * SECOND);
+        assert_eq!(group.get_view(5), view, "{fault:?}");
+        let expected = match fault {
+            Fault::SlowDisk(_) => "disk",
+            Fault::SlowLinks(_) | Fault::LowBandwidth(_) => "links",
+            Fault::Pauses(..) => "paused",
+        };
+        let warning = group.find_warning(HOME, "speed").unwrap();
+        assert!(warning.contains(expected), "{fault:?}: {warning}");
+        group.simulation.run_for(30 * SECOND);
+        assert_eq!(
+            (group.find_primary(5), group.find_warning(HOME, "speed")),
+            (HOME, None),
+            "{fault:?}"
+        );
+    }
+}
+
+#[test]
+fn hub_with_long_pauses_costs_two_of_them_a_failover() {
+    let mut group = Group::start(3);
+    group.set_fault(HOME, Fault::Pauses(4 * SECOND, 8 * SECOND), true);
+    let waits = [(); 5].map(|()| group.measure_longest_wait(8 * SECOND).as_millis());
+    assert!(
+        waits[0].max(waits[1]) <= 500
+            && waits[2..].iter().all(|wait| *wait <= NORMAL_WAIT.as_millis()),
+        "{waits:?}"
+    );
+}
+
+#[test]
+fn hold_doubles_if_the_hub_is_slow_again() {
+    let mut group = Group::start(4);
+    let hold_seconds = [(); 3].map(|()| {
+        group.set_fault(HOME, FAULTS[0], true);
+        group.measure_longest_wait(4 * SECOND);
+        group.set_fault(HOME, FAULTS[0], false);
+        (0..100).find(|_| {
+            group.simulation.run_for(10 * SECOND + SECOND / 2);
+            group.find_primary(5) == HOME
+        })
+    });
+    assert_eq!(hold_seconds, [Some(0), Some(1), Some(3)]);
+}
+
+#[test]
+fn slow_follower_delays_no_message_and_is_named() {
+    for fault in FAULTS {
+        let mut group = Group::start(5);
+        let (view, backup) = (group.get_view(HOME), group.find_backup());
+        group.set_fault(backup, fault, true);
+        assert!(group.measure_longest_wait(10 * SECOND) <= NORMAL_WAIT, "{fault:?}");
+        assert_eq!(group.get_view(HOME), view, "{fault:?}");
+        // The latency of a follower with short pauses is below the threshold.
+        if fault != FAULTS[4] {
+            let name = group.simulation.federation().format_hub_name(view.backup);
+            assert_eq!(
+                group.find_warning(HOME, "followers"),
+                Some(format!("slow: {name}")),
+                "{fault:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn fault_that_all_members_share_changes_no_view() {
+    for fault in [FAULTS[0], Fault::SlowLinks(SECOND / 5), FAULTS[3], FAULTS[4], FAULTS[5]] {
+        let mut group = Group::start(6);
+        let view = group.get_view(HOME);
+        (0..6).for_each(|hub| group.set_fault(hub, fault, true));
+        group.measure_longest_wait(5 * SECOND);
+        (0..6).for_each(|hub| group.set_fault(hub, fault, false));
+        group.measure_longest_wait(5 * SECOND);
+        assert_eq!(group.get_view(HOME), view, "{fault:?}");
+    }
+}
+
+#[test]
+fn slow_primary_hands_over_only_to_a_faster_member() {
+    let mut group = Group::start(7);
+    let backup = group.find_backup();
+    [HOME, backup].into_iter().for_each(|hub| group.set_fault(hub, FAULTS[0], true));
+    let mut primaries = Vec::from_iter((0..60).map(|_| {
+        group.measure_longest_wait(SECOND / 10);
+        group.find_primary(select_observer(backup))
+    }));
+    primaries.dedup();
+    assert!(matches!(primaries[..], [HOME, hub] if hub != backup), "{primaries:?}");
+}
+
+#[test]
+fn distant_home_hub_stays_the_primary_and_a_longer_path_is_accepted() {
+    let mut group = Group::start_with(8, |simulation| {
+        (1..6)
+            .for_each(|hub| simulation.add_round_trip(Host::Hub(HOME), Host::Hub(hub), SECOND / 5))
+    });
+    let view = group.get_view(5);
+    group.measure_longest_wait(20 * SECOND);
+    assert_eq!((group.get_view(5), group.find_primary(5)), (view, HOME));
+
+    group.set_fault(HOME, Fault::SlowLinks(SECOND / 5), true);
+    group.measure_longest_wait(5 * SECOND);
+    assert_ne!(group.find_primary(5), HOME);
+    group.simulation.run_for(Duration::from_mins(11));
+    group.measure_longest_wait(10 * SECOND);
+    assert_eq!(group.find_primary(5), HOME);
+}
+
+#[test]
+fn drained_hub_takes_no_group_back_until_it_is_undrained() {
+    let mut group = Group::start(9);
+    let backup = group.find_backup();
+    group.set_drained(backup, true);
+    group.set_drained(HOME, true);
+    assert!(group.measure_longest_wait(SECOND) <= 100 * MILLISECOND);
+    assert!(group.simulation.get_hub_status(HOME).has_handed_over());
+    let view = group.get_view(HOME);
+    assert_ne!(group.find_primary(HOME), backup);
+
+    group.simulation.restart_host(Host::Hub(HOME), StopKind::Kill);
+    assert!(group.measure_longest_wait(20 * SECOND) <= NORMAL_WAIT);
+    assert_eq!(group.get_view(HOME), view);
+    assert!(group.simulation.get_hub_status(HOME).is_current_in_all_groups());
+    assert!(group.find_warning(HOME, "drain").is_some());
+
+    let primary = group.find_primary(HOME);
+    group.simulation.stop_host(Host::Hub(primary), StopKind::Kill);
+    assert!(group.measure_longest_wait(2 * SECOND) <= 400 * MILLISECOND);
+    assert!(![HOME, backup, primary].contains(&group.find_primary(HOME)));
+
+    group.set_drained(HOME, false);
+    group.measure_longest_wait(SECOND);
+    assert_eq!((group.find_primary(HOME), group.find_warning(HOME, "drain")), (HOME, None));
+}
+
+#[test]
+fn drained_hub_serves_if_no_other_member_can() {
+    let mut group = Group::start(10);
+    (1..6).chain([HOME]).for_each(|hub| group.set_drained(hub, true));
+    assert!(group.measure_longest_wait(SECOND) <= NORMAL_WAIT);
+    assert!(!group.simulation.get_hub_status(HOME).has_handed_over());
+    group.simulation.restart_host(Host::Hub(HOME), StopKind::Kill);
+    assert!(group.measure_longest_wait(SECOND) <= 11 * SECOND);
+}
+
+#[test]
+fn notices_are_renewed_while_the_home_hub_is_drained() {
+    let mut group = Group::start(11);
+    group.set_drained(HOME, true);
+    let notice_ttl = group.simulation.settings().notice_ttl;
+    group.simulation.run_for(notice_ttl * 3 / 2);
+    assert!(group.measure_longest_wait(SECOND) <= SECOND);
+    assert_ne!(group.find_primary(5), HOME);
+}
