@@ -149,6 +149,11 @@ impl Components {
             Frame::Broadcast(frame) if self.links.is_standby_link(link) => {
                 self.pins.handle_standby_frame(context, link, frame)
             }
+            Frame::Session(SessionFrame::LoginReplies(ref replies))
+                if let Some(home) = self.links.find_standby_home(link) =>
+            {
+                self.identity.handle_enrollment_replies(context, home, replies)
+            }
             // Only frames of a serving hub reach the other components.
             _ if self.links.get_hub(link).is_none() => {
                 if self.links.is_standby_link(link) {

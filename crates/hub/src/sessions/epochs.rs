@@ -11,6 +11,7 @@ use zoweave_protocol::{
 use zoweave_runtime::LinkId;
 
 use super::intake::PendingLogin;
+use super::logins::select_new_registration;
 use super::verdict::PresentedState;
 use super::{Sessions, Timer};
 use crate::views::Views;
@@ -130,15 +131,10 @@ impl Sessions {
             false => presented.node.version,
         };
 
-        // One registration per key, so that the thief of a signing key cannot hide the agent from
-        // its owner's list.
-        let registered = entry.record.registration.as_ref().map(|known| known.sequence_number);
-        let is_new_registration = Some(registration.sequence_number) > registered
-            && registration.sequence_number == presented.sequence_number;
         let record = AgentRecord {
             attachment: (!mutation::is_removed(Rule::RoundWritesRecordAtAttach))
                 .then_some(attachment),
-            registration: is_new_registration.then(|| registration.clone()),
+            registration: select_new_registration(entry, registration),
         };
         witness.record_login(context, pending.home, agent, record);
 
@@ -206,7 +202,8 @@ impl Sessions {
         agent: AgentId,
     ) {
         if let Some(session) = self.sessions.get(&agent)
-            && (session.home, session.state) == (home, SessionState::Attached)
+            && session.home == home
+            && matches!(session.state, SessionState::Attached | SessionState::AwaitingNotice)
             && let Some(notice) = witness.get_notice(context, home, agent)
         {
             self.outgoing.notices.push(session.link, notice);

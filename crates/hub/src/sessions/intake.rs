@@ -38,6 +38,8 @@ pub(super) struct PendingLogin {
     pub is_tip_witnessed: bool,
     /// Whether the login's entry was passed to the session log.
     pub is_entry_appended: bool,
+    /// Whether the record of an enrollment was proposed.
+    pub is_enrolled: bool,
     pub invitation: InvitationId,
     /// The key of the node's limits. At an acting primary several invitations share one.
     account: InvitationId,
@@ -67,6 +69,7 @@ impl Sessions {
                 link,
                 home: node.home,
                 is_entry_appended: false,
+                is_enrolled: false,
                 process_id: node.process_id,
                 next_event: None,
                 is_paging: false,

@@ -10,7 +10,7 @@ use zoweave_protocol::session_log::SessionEntry;
 use zoweave_protocol::wire::session::{
     CloneKey, Intent, Login, LoginRefusal, MAX_EVENT_COUNT, Verdict,
 };
-use zoweave_protocol::{AgentId, Epoch, HubId, Tip};
+use zoweave_protocol::{AgentId, AgentRecord, Epoch, HubId, Registration, Tip};
 use zoweave_runtime::scheduling::Cost;
 
 use super::intake::PendingLogin;
@@ -98,6 +98,10 @@ impl Sessions {
                 require_witnessed_tip(context, witness, pending)?;
                 Verdict::Available
             }
+            (_, Some(entry)) if matches!(pending.login.intent, Intent::Enroll { .. }) => {
+                is_current.then_some(())?;
+                decide_enrollment(context, witness, pending, &entry)?
+            }
             (_, Some(entry)) if entry.key_state.tip == tip => {
                 return self.try_answer_current_login(context, witness, views, pending, &entry);
             }
@@ -140,7 +144,9 @@ impl Sessions {
         }
         let attached_epoch = match pending.login.intent {
             Intent::Attach { state, .. } => state.attached_epoch,
-            Intent::Inquire | Intent::TakeOver | Intent::PrepareMove => None,
+            Intent::Inquire | Intent::TakeOver | Intent::PrepareMove | Intent::Enroll { .. } => {
+                None
+            }
         };
         // A restore of this hub can bring back an unacknowledged attachment of an earlier process.
         let is_superseded = self.get_last_attachment(entry).is_some_and(|last| {
@@ -179,9 +185,7 @@ impl Sessions {
         // A login whose key may be revoked gets no epoch, and displaces no other process.
         if matches!(pending.login.intent, Intent::Attach { .. })
             && !has_left
-            && witness.needs_owner_proof(pending.home, entry)
-            && (pending.login.owner_proof())
-                .is_none_or(|proof| !entry.key_state.is_next_rotation_key(proof.signing_key))
+            && lacks_owner_proof(witness, pending, entry)
         {
             self.send_verdict(pending, Verdict::NeedOwnerProof);
             return Some(());
@@ -195,7 +199,9 @@ impl Sessions {
                 Verdict::Refused(LoginRefusal::WrongHub)
             }
             Intent::Inquire | Intent::TakeOver => self.decide_inquiry(context, witness, pending)?,
-            Intent::PrepareMove => unreachable!("try_answer_login has answered this intent"),
+            Intent::PrepareMove | Intent::Enroll { .. } => {
+                unreachable!("try_answer_login has answered this intent")
+            }
             Intent::Attach { .. } => {
                 return self.try_attach(context, witness, views, pending, entry);
             }
@@ -333,6 +339,57 @@ impl Sessions {
                 && session.login_number > pending.login.number
         })
     }
+}
+
+/// The primary decides the agent's login. So an enrollment counts as one only if the agent has never attached,
+/// or if the primary has attached the same process with the same tip. Returns `None` until the round completes.
+fn decide_enrollment(
+    context: &mut Context,
+    witness: &mut Witness,
+    pending: &mut PendingLogin,
+    entry: &AgentEntry,
+) -> Option<Verdict> {
+    let (home, Login { agent, tip, proof, .. }) = (pending.home, &pending.login);
+    let Intent::Enroll { registration, .. } = &pending.login.intent else {
+        unreachable!("the caller has matched the intent")
+    };
+    if home != context.hub_id || has_left_group(home, entry) {
+        return Some(Verdict::Refused(LoginRefusal::WrongHub));
+    } else if (*tip, proof.signing_key) != (entry.key_state.tip, entry.key_state.signing_key) {
+        return Some(Verdict::Retry);
+    } else if lacks_owner_proof(witness, pending, entry) {
+        return Some(Verdict::NeedOwnerProof);
+    }
+    let is_new = tip.sequence_number == 0 && entry.attachment().is_none();
+    let attachment = entry.attachment().filter(|last| last.process_id == pending.process_id);
+    if (is_new || attachment.is_some()) && !std::mem::replace(&mut pending.is_enrolled, true) {
+        let registration = select_new_registration(entry, registration);
+        let record = AgentRecord { attachment: None, registration };
+        match attachment.is_none_or(|last| last.sequence_number == tip.sequence_number) {
+            true => witness.record_login(context, home, *agent, record),
+            false => witness.propose_record(context, home, *agent, record),
+        }
+        pending.is_tip_witnessed = false;
+    }
+    require_witnessed_tip(context, witness, pending)?;
+    Some(Verdict::Available)
+}
+
+/// One registration per key, so that the thief of a signing key cannot hide the agent from its owner's list.
+pub(super) fn select_new_registration(
+    entry: &AgentEntry,
+    registration: &Registration,
+) -> Option<Registration> {
+    let registered = entry.record.registration.as_ref().map(|known| known.sequence_number);
+    let number = registration.sequence_number;
+    (Some(number) > registered && number == entry.key_state.tip.sequence_number)
+        .then(|| registration.clone())
+}
+
+fn lacks_owner_proof(witness: &Witness, pending: &PendingLogin, entry: &AgentEntry) -> bool {
+    witness.needs_owner_proof(pending.home, entry)
+        && (pending.login.owner_proof())
+            .is_none_or(|proof| !entry.key_state.is_next_rotation_key(proof.signing_key))
 }
 
 fn has_left_group(home: HubId, entry: &AgentEntry) -> bool {

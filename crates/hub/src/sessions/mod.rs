@@ -251,6 +251,7 @@ impl Sessions {
                 {
                     self.suspend_session(context, *agent);
                 }
+                self.wake_logins(*agent);
                 let new_tip = events.last().map(|event| event.tip());
                 if self.reservations.get(agent).is_some_and(|&(_, tip)| Some(tip) != new_tip) {
                     self.end_reservation(*agent);

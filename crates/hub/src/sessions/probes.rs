@@ -103,7 +103,9 @@ impl Sessions {
                 state.attached_epoch < Some(last.epoch)
                     && !self.sessions.contains_key(&pending.login.agent)
             }
-            Intent::Inquire | Intent::TakeOver | Intent::PrepareMove => false,
+            Intent::Inquire | Intent::TakeOver | Intent::PrepareMove | Intent::Enroll { .. } => {
+                false
+            }
         }
     }
 

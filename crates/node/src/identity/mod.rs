@@ -13,6 +13,7 @@
 
 mod agent;
 mod cosigners;
+mod enrollments;
 pub mod keys;
 mod move_preparations;
 mod owner_proofs;
@@ -32,6 +33,7 @@ use zoweave_runtime::{LinkId, Store, Timers};
 
 pub use self::agent::{Agent, Attached};
 use self::cosigners::Cosigners;
+use self::enrollments::Enrollments;
 use self::keys::{Keys, Phase, RecoveryCause, RotationRequest};
 use self::move_preparations::MovePreparations;
 pub(crate) use self::owner_proofs::{MAX_LOST_ROTATION_COUNT, raise_rotation_bound};
@@ -48,6 +50,7 @@ pub struct Identity {
     pub keys: Keys,
     sessions: Sessions,
     cosigners: Cosigners,
+    enrollments: Enrollments,
     move_preparations: MovePreparations,
     /// The sequence numbers from which and up to which each agent repeats its lost rotations.
     rotation_targets: HashMap<AgentId, (u32, u32)>,
@@ -226,11 +229,12 @@ impl Identity {
         let mut timers = Timers::new();
         timers.set(Timer::DeleteOldKeys, context.io.now.monotonic);
         owner_proofs::apply_restore_mark(&mut context.io.store, &keys);
-        let (move_preparations, rotation_targets) = Default::default();
+        let (enrollments, move_preparations, rotation_targets) = Default::default();
         Self {
             keys,
             sessions,
             cosigners,
+            enrollments,
             move_preparations,
             rotation_targets,
             timers,
@@ -349,6 +353,7 @@ impl Identity {
             self.timers.next(),
             self.sessions.next_timeout(),
             self.cosigners.next_timeout(),
+            self.enrollments.next_timeout(),
             self.move_preparations.next_timeout(),
         ];
         timeouts.into_iter().flatten().min()

@@ -57,6 +57,7 @@ impl Identity {
             }
             logins.extend(self.sessions.draft_attach(links, &self.keys[id]));
         }
+        logins.extend(self.draft_enrollments(context, links, &logins));
         for login in &mut logins {
             login.owner_key = self.derive_owner_key(&context.io.store, login.id);
             login.owner_proof = self.find_presigned_owner_proof(&context.io.store, links, login.id);
@@ -196,16 +197,17 @@ impl Identity {
         };
         let is_bypassing_hub = self.is_bypassing_hub(links, id, context.io.now.monotonic);
         let controller = &mut self.keys[id];
+        let home = controller.witness_group();
+        let awaits_home_hub = controller.needs_home_hub()
+            && !self.enrollments.poll_home_hub(links, home, id, context.io.now.monotonic);
         if self.sessions[id].is_cleared() {
-            let home = controller.witness_group();
-            if controller.needs_home_hub() && links.get_acting_primary(home).is_some()
+            if awaits_home_hub
                 || !controller.has_urgent_rotation() && !self.sessions.poll_rotation_grant(id, home)
             {
                 return self.plan_attach(links, id);
             }
         } else if !is_bypassing_hub {
-            let home = controller.witness_group();
-            if !controller.needs_home_hub() || links.get_acting_primary(home).is_none() {
+            if !awaits_home_hub {
                 self.sessions.request_login_for_rotation(id, home);
             }
             return self.plan_attach(links, id);

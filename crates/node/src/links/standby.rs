@@ -11,7 +11,7 @@ use zoweave_protocol::{Digest, Frame, HubId, Instant, Now, ProcessId, View};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::Backoff;
 
-use super::{GroupLinks, JOIN_TIMEOUT, Links, dial_hub};
+use super::{GroupLinks, JOIN_TIMEOUT, JoinedLink, Links, dial_hub};
 use crate::Context;
 
 const REDIAL_DELAYS: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_secs(2);
@@ -50,6 +50,21 @@ impl Standby {
 impl Links {
     pub(crate) fn is_standby_link(&mut self, link: LinkId) -> bool {
         self.find_standby(link).is_some()
+    }
+
+    /// Returns the joined link to `home` while another member is the primary.
+    pub(crate) fn get_home_standby_link(&self, home: HubId) -> Option<JoinedLink> {
+        let standby =
+            self.groups.get(&home)?.standbys.get(&home).filter(|standby| standby.is_joined)?;
+        Some(JoinedLink { link: standby.link?, binding: standby.binding? })
+    }
+
+    /// The inverse of [`Self::get_home_standby_link`].
+    pub(crate) fn find_standby_home(&self, link: LinkId) -> Option<HubId> {
+        let has_link = |home: &HubId| {
+            self.get_home_standby_link(*home).is_some_and(|joined| joined.link == link)
+        };
+        self.groups.keys().copied().find(has_link)
     }
 
     /// Returns a joined standby link to another hub than that of the lookup link.

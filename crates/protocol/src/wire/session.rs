@@ -133,7 +133,11 @@ pub struct Login {
 
 impl Login {
     pub fn owner_proof(&self) -> Option<&KeyProof> {
-        let Intent::Attach { owner_proof, .. } = &self.intent else { return None };
+        let (Intent::Attach { owner_proof, .. } | Intent::Enroll { owner_proof, .. }) =
+            &self.intent
+        else {
+            return None;
+        };
         owner_proof.as_deref()
     }
 }
@@ -158,6 +162,8 @@ pub enum Intent {
     TakeOver,
     /// Has the hub's group store the log of an agent that is about to move there. `Available` follows.
     PrepareMove,
+    /// Has a home hub that is not the primary add the agent and sign its notice. `Available` follows.
+    Enroll { registration: Registration, owner_proof: Option<Box<KeyProof>> },
 }
 
 /// An agent's progress at a node.

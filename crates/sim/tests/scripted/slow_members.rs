@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use zoweave_client::types::{AgentState, RotateRequest};
 use zoweave_hub::Command;
 use zoweave_hub::health::Severity;
 use zoweave_protocol::{Instant, View};
@@ -373,4 +374,55 @@ fn notices_are_renewed_while_the_home_hub_is_drained() {
     group.simulation.run_for(notice_ttl * 3 / 2);
     assert!(group.measure_longest_wait(SECOND) <= SECOND);
     assert_ne!(group.find_primary(5), HOME);
+}
+
+#[test]
+fn creations_and_rotations_continue_while_the_home_hub_is_a_follower() {
+    for fault in [None, Some(FAULTS[0]), Some(FAULTS[2])] {
+        let mut group = Group::start(12);
+        match fault {
+            Some(fault) => group.set_fault(HOME, fault, true),
+            None => group.set_drained(HOME, true),
+        }
+        group.measure_longest_wait(4 * SECOND);
+        let (view, simulation) = (group.get_view(5), &mut group.simulation);
+        let (start, backup) = (simulation.now(), simulation.take_backup(Host::Node(1)));
+        let carol = simulation.create_agent(1, "carol");
+        for request in [RotateRequest::default(), RotateRequest::emergency(false)] {
+            simulation.rotate_agent(&carol, request);
+            simulation.wait_for_state(&carol, AgentState::Attached);
+        }
+        let message = simulation.send_message(&group.agents[0], &carol, "hello");
+        simulation.assert_delivered(message);
+        let duration = simulation.now().duration_since(start);
+        println!("{fault:?}: duration={duration:?}");
+        assert!(duration < if fault.is_none() { SECOND / 2 } else { 4 * SECOND });
+        assert_eq!(
+            (group.get_view(5), view.primary == group.simulation.hub_id(HOME)),
+            (view, false)
+        );
+
+        // Only its registration lets a node find an agent that its backup lacks.
+        group.simulation.stop_host(Host::Node(1), StopKind::Kill);
+        fault.into_iter().for_each(|fault| group.set_fault(HOME, fault, false));
+        group.set_drained(HOME, false);
+        group.simulation.run_for(30 * SECOND);
+        group.simulation.restore_host(Host::Node(1), &backup);
+        group.simulation.run_for(10 * SECOND);
+        assert_eq!(group.simulation.get_agent_info(&carol).state, AgentState::Attached);
+    }
+}
+
+#[test]
+fn routine_rotation_waits_while_the_home_hub_is_paused() {
+    let mut group = Group::start(13);
+    group.simulation.pause_host(Host::Hub(HOME));
+    group.measure_longest_wait(SECOND);
+    let request = group.simulation.submit_rotation(&group.agents[1], RotateRequest::default());
+    assert!(group.measure_longest_wait(5 * SECOND) <= NORMAL_WAIT);
+    assert!(!group.simulation.is_request_finished(request));
+    group.simulation.resume_host(Host::Hub(HOME));
+    assert!(
+        group.simulation.run_until(SECOND, |simulation| simulation.is_request_finished(request))
+    );
 }

@@ -35,6 +35,25 @@ pub struct LoginDraft {
     pub owner_proof: Option<KeyProof>,
 }
 
+impl LoginDraft {
+    pub fn for_enrollment(link: JoinedLink, controller: &Controller) -> Self {
+        let registration = controller.registration().clone();
+        Self {
+            id: controller.id(),
+            link,
+            tip: controller.tip(),
+            intent: Intent::Enroll { registration, owner_proof: None },
+            key: controller.signing_key().clone(),
+            owner_key: None,
+            owner_proof: None,
+        }
+    }
+
+    pub fn is_attach(&self) -> bool {
+        matches!(self.intent, Intent::Attach { .. })
+    }
+}
+
 impl Sessions {
     pub fn draft_attach(&self, links: &Links, controller: &Controller) -> Option<LoginDraft> {
         let id = controller.id();
@@ -84,7 +103,9 @@ impl Sessions {
         let mut logins = LinkBatches::default();
         for (draft, (proof, new_owner_proof)) in drafts.into_iter().zip(proofs) {
             let LoginDraft { id, link: JoinedLink { link, .. }, tip, mut intent, .. } = draft;
-            if let Intent::Attach { owner_proof, .. } = &mut intent {
+            if let Intent::Attach { owner_proof, .. } | Intent::Enroll { owner_proof, .. } =
+                &mut intent
+            {
                 *owner_proof = new_owner_proof.map(Box::new);
             }
             let number = self.allocate_login_number();
@@ -93,9 +114,11 @@ impl Sessions {
             let events = (session.first_login_event.take().or(unacknowledged))
                 .map(|first| keys[id].read_events(&context.io.store, first..=last, MAX_EVENT_COUNT))
                 .unwrap_or_default();
-            let is_notice_retry = session.is_awaiting_notice();
-            session.state = State::LoggingIn(SentLogin { link, number, tip, is_notice_retry });
-            self.timers.set(Timer::Login(id), context.io.now.monotonic + LOGIN_TIMEOUT);
+            if !matches!(intent, Intent::Enroll { .. }) {
+                let is_notice_retry = session.is_awaiting_notice();
+                session.state = State::LoggingIn(SentLogin { link, number, tip, is_notice_retry });
+                self.timers.set(Timer::Login(id), context.io.now.monotonic + LOGIN_TIMEOUT);
+            }
             logins.push(link, Login { number, agent: id, tip, intent, events, proof });
         }
         for (link, batch) in logins.drain() {

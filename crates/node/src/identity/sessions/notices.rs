@@ -50,7 +50,12 @@ impl Attachment {
 impl Sessions {
     pub fn handle_notices(&mut self, context: &mut Context, link: LinkId, notices: Vec<Notice>) {
         for notice in notices {
-            if let Some(session) = self.sessions.get_mut(&notice.agent)
+            if (self.sessions.get(&notice.agent)).is_some_and(|session| {
+                session.is_awaiting_notice() && matches!(session.state, State::Delayed)
+            }) {
+                // The acting primary has the notice now, so the next login attaches.
+                self.detach(context, notice.agent);
+            } else if let Some(session) = self.sessions.get_mut(&notice.agent)
                 && let State::Attached(current) = &mut session.state
                 && (current.link, current.notice.tip) == (link, notice.tip)
                 && current.notice.home() == notice.home()
