@@ -16,7 +16,6 @@ use super::requests::Purpose;
 use super::roles::Cause;
 use crate::Context;
 
-/// The backup's and the home hub's. The other members' is twice as long.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(125);
 /// A heartbeat that is this late has its link probed.
 const PROBE_DELAY: Duration = Duration::from_millis(25);
@@ -155,9 +154,8 @@ impl Member {
     /// Exchanges heartbeats with `leader`, and returns whether to start a pre-vote. For silence, that
     /// overlaps the end of the probe timeout.
     pub fn poll_leader(&mut self, context: &mut Context, leader: HubId) -> Option<Cause> {
-        let interval = HEARTBEAT_INTERVAL * if self.is_first_candidate() { 1 } else { 2 };
-        if !context.links.is_refused(leader)
-            && !self.wakeup.poll_deadline(context, self.detector.leader_heard_at + interval)
+        let heartbeat_time = self.detector.leader_heard_at + HEARTBEAT_INTERVAL;
+        if !context.links.is_refused(leader) && !self.wakeup.poll_deadline(context, heartbeat_time)
         {
             return self.detector.has_leader_resigned.then_some(Cause::NoLeader);
         }

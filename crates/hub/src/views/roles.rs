@@ -213,17 +213,19 @@ impl Member {
     /// The other members leave the first attempt to the backup. Their ties are broken by the order
     /// in which nodes join them.
     fn compute_takeover_delay(&self, context: &Context) -> Duration {
-        if self.primary.is_some() || self.group.cosigners.len() == 1 {
-            return Duration::ZERO;
-        } else if self.roles.eligibility.is_drained {
-            return DRAINED_HOME_DELAY;
-        } else if self.slowness.get_status(context).is_some() {
-            return SLOW_MEMBER_DELAY;
-        } else if self.get_leader().is_none_or(|leader| leader == self.hub) {
-            return Duration::ZERO;
-        }
-        let Some(view) = self.voter.votes.accepted.filter(|_| !self.is_first_candidate()) else {
-            return Duration::ZERO;
+        let view = match self.voter.votes.accepted {
+            _ if self.primary.is_some() || self.group.cosigners.len() == 1 => {
+                return Duration::ZERO;
+            }
+            _ if self.roles.eligibility.is_drained => return DRAINED_HOME_DELAY,
+            _ if self.slowness.get_status(context).is_some() => return SLOW_MEMBER_DELAY,
+            _ if self.hub == self.group.home || self.get_leader() == Some(self.hub) => {
+                return Duration::ZERO;
+            }
+            // At a group's first start, the home hub may still be dialing.
+            None => return *SUSPICION_TIMEOUTS.start(),
+            Some(view) if view.backup == self.hub => return Duration::ZERO,
+            Some(view) => view,
         };
         let precedes = |&hub: &HubId| hub != view.primary && context.links.is_responsive(hub);
         let earlier_cosigners = (context.federation.list_successors(self.group.home).into_iter())
@@ -232,12 +234,6 @@ impl Member {
         let leads = (earlier_cosigners.chain([view.backup]).filter(precedes))
             .map(|hub| BACKUP_LEAD + 4 * get_round_trip(context, hub));
         leads.sum::<Duration>().min(*SUSPICION_TIMEOUTS.start())
-    }
-
-    pub fn is_first_candidate(&self) -> bool {
-        self.primary.is_some()
-            || self.hub == self.group.home
-            || self.voter.votes.accepted.is_some_and(|view| view.backup == self.hub)
     }
 
     /// Returns whether the home hub is ready to take over from a working primary.

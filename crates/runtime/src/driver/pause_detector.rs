@@ -23,7 +23,7 @@ impl PauseDetector {
         let weak_state = Arc::downgrade(&state);
         let measure_sleeps = move || {
             while let Some(state) = weak_state.upgrade() {
-                update_pauses(&state).wake_time = Instant::now() + SLEEP_DURATION;
+                end_pause(&state).wake_time = Instant::now() + SLEEP_DURATION;
                 std::thread::sleep(SLEEP_DURATION);
             }
         };
@@ -32,24 +32,18 @@ impl PauseDetector {
         Self(state)
     }
 
-    /// Includes a pause from which the sleeping thread has yet to wake.
+    /// A pause also ends with this call, since the caller is running.
     pub fn take_pauses(&self) -> Vec<Duration> {
-        let mut state = self.0.lock().expect("no holder panics");
-        // A shorter delay of that thread alone would be split into several pauses.
-        if state.wake_time.elapsed() > 4 * SLEEP_DURATION {
-            drop(state);
-            state = update_pauses(&self.0);
-        }
-        std::mem::take(&mut state.pauses)
+        std::mem::take(&mut end_pause(&self.0).pauses)
     }
 }
 
-fn update_pauses(state: &Mutex<State>) -> MutexGuard<'_, State> {
+fn end_pause(state: &Mutex<State>) -> MutexGuard<'_, State> {
     let mut state = state.lock().expect("no holder panics");
     let delay = state.wake_time.elapsed();
+    state.wake_time += delay;
     if delay >= MIN_PAUSE {
         state.pauses.push(delay);
-        state.wake_time += delay;
     }
     state
 }

@@ -233,7 +233,7 @@ fn paused_hub_adds_its_detection_and_one_round_trip() {
     count_crossings(&mut simulation, &alice, &bob);
     let pause_hub = |simulation: &mut Simulation| simulation.pause_host(Host::Hub(NODE_HUBS[1]));
     let wait = measure_longest_wait(&mut simulation, (&alice, &bob), pause_hub);
-    assert!(wait < SECOND + 2 * ROUND_TRIP, "{wait:?}");
+    assert!(wait < SECOND * 9 / 10 + ROUND_TRIP / 2, "{wait:?}");
 }
 
 #[test]

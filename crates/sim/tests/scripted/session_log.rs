@@ -645,6 +645,7 @@ fn restored_voters_do_not_follow_a_deposed_primary() {
         others[..2].iter().for_each(|&hub| simulation.stop_host(hub, StopKind::Kill));
         backups.iter().for_each(|(hub, backup)| simulation.restore_disk(*hub, backup));
         others.iter().for_each(|&hub| simulation.cut_links(HOME, hub));
+        others[..2].iter().for_each(|&hub| simulation.cut_links(NODE, hub));
         simulation.heal_partitions();
         others[2..].iter().for_each(|&hub| simulation.start_host(hub));
         let message = simulation.send_message(&bob, &bob, "late");
@@ -661,10 +662,19 @@ fn vote_of_a_restored_member_starts_no_view() {
         let voters = list_other_hubs(&[HOME, proposer]);
         let limit_voters = |simulation: &mut Simulation, voters: &[Host]| {
             let voters = voters.to_vec();
-            simulation.filter_frames(FrameAction::Hold, move |_, receiver, frame| {
-                !voters.contains(&receiver)
-                    && matches!(frame, Frame::View(frame)
-                        if matches!(frame.body, ViewBody::Request(ViewRequest::Promise { .. })))
+            simulation.set_frame_filter(move |sender, receiver, frame| {
+                let Frame::View(frame) = frame else { return FrameAction::Deliver };
+                match frame.body {
+                    ViewBody::Request(ViewRequest::PreVote) if sender != proposer => {
+                        FrameAction::Drop
+                    }
+                    ViewBody::Request(ViewRequest::Promise { .. })
+                        if !voters.contains(&receiver) =>
+                    {
+                        FrameAction::Hold
+                    }
+                    _ => FrameAction::Deliver,
+                }
             });
         };
         let backup = simulation.take_backup(voters[3]);

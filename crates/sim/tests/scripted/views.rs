@@ -123,18 +123,19 @@ fn timeout_grows_with_a_starved_hubs_delays_and_shrinks_afterwards() {
         let first_view = get_view(&mut simulation);
         let hub = if is_primary { HOME } else { find_backup(&mut simulation) };
         deliver_message(&mut simulation, &bob, &bob);
-        for pause_ms in [700, 1000, 1500, 2500, 2500] {
-            simulation.pause_host(hub);
+        // Unlike a pause, the hub itself cannot tell these silences from its load.
+        for silence_ms in [250, 350, 600, 1000, 1500, 2500, 2500] {
+            simulation.isolate_host(hub);
             let message = simulation.send_message(&bob, &bob, "delayed");
-            simulation.run_for(Duration::from_millis(pause_ms));
-            simulation.resume_host(hub);
+            simulation.run_for(Duration::from_millis(silence_ms));
+            simulation.heal_partitions();
             simulation.assert_delivered(message);
         }
         assert!(!has_installed_successor(&simulation, first_view));
 
         simulation.run_for(Duration::from_mins(5));
         simulation.pause_host(hub);
-        assert!(deliver_message(&mut simulation, &bob, &bob) < SECOND * 5 / 4);
+        assert!(deliver_message(&mut simulation, &bob, &bob) < SECOND / 2);
     }
 }
 

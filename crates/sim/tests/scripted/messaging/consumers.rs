@@ -272,7 +272,8 @@ fn lease_does_not_run_while_the_node_is_paused() {
 
 /// Claims up to the consumer's demand in a poll that ends before the hub confirms the claims.
 fn claim_without_offer(simulation: &mut Simulation, consumer: &mut PollRequest) {
-    consumer.wait_ms = 1000;
+    // After 400 ms another hub would confirm them.
+    consumer.wait_ms = 200;
     simulation.pause_host(BOB_HUB);
     assert_eq!(poll_payloads(simulation, consumer), "");
     simulation.resume_host(BOB_HUB);
