@@ -159,8 +159,7 @@ impl Member {
         {
             return self.detector.has_leader_resigned.then_some(Cause::NoLeader);
         }
-        let extension = self.detector.compute_probe_timeout(context, leader) - MIN_PROBE_TIMEOUT;
-        let cause = self.probe_leader(context, leader, extension);
+        let cause = self.probe_leader(context, leader);
         self.poll_leader_timeout(context);
         cause
     }
@@ -194,7 +193,7 @@ impl Member {
         if self.detector.leader_heard_at > received_at {
             return Some(self.detector.has_leader_resigned);
         }
-        self.probe_leader(context, leader, Duration::ZERO).map(|_| true)
+        self.probe_leader(context, leader).map(|_| true)
     }
 
     /// Returns whether `peer`, which has owed an answer since `sent_at`, has failed.
@@ -220,12 +219,7 @@ impl Member {
     }
 
     /// Sends a heartbeat unless one is unanswered, and returns whether its answer is overdue.
-    fn probe_leader(
-        &mut self,
-        context: &mut Context,
-        leader: HubId,
-        extension: Duration,
-    ) -> Option<Cause> {
+    fn probe_leader(&mut self, context: &mut Context, leader: HubId) -> Option<Cause> {
         if self.requests.get_oldest_time(Purpose::Heartbeat).is_none() {
             self.send_request(context, Purpose::Heartbeat, [leader], ViewRequest::ReadState);
         }
@@ -235,6 +229,11 @@ impl Member {
         if context.links.is_refused(leader) {
             return Some(Cause::FailedPeer);
         }
+        // A member with nodes has long exchanged heartbeats, so it overrules one that a node has just joined.
+        let extension = match self.roles.has_nodes {
+            true => self.detector.compute_probe_timeout(context, leader) - MIN_PROBE_TIMEOUT,
+            false => Duration::ZERO,
+        };
         let timeout = get_round_trip(context, leader) + HEARTBEAT_INTERVAL + extension;
         let deadline = self.requests.get_oldest_time(Purpose::Heartbeat)? + timeout;
         self.wakeup.poll_deadline(context, deadline).then_some(Cause::SilentPeer)

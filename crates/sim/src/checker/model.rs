@@ -216,7 +216,8 @@ impl<'a> Model<'a> {
             }
             Observation::FederationPublished { ref federation } => {
                 self.log.apply_federation(federation);
-                self.federations.push(federation)
+                self.federations.push(federation);
+                federation.groups().for_each(|group| self.update_suspected_quorum(group));
             }
             Observation::CaughtUp { hub, home } => {
                 let hub = self.get_hub_id(hub);
@@ -600,10 +601,15 @@ impl<'a> Model<'a> {
     }
 
     fn suspect_member(&mut self, hub: HubId) {
-        let groups = self.federations.iter().flat_map(|federation| federation.groups());
-        for group in groups.filter(|group| group.contains(hub)) {
-            let model = self.groups.entry(group.home).or_default();
-            model.suspected_members.insert(hub);
+        for group in Vec::from_iter(self.list_groups().filter(|group| group.contains(hub))) {
+            self.groups.entry(group.home).or_default().suspected_members.insert(hub);
+            self.update_suspected_quorum(group);
+        }
+    }
+
+    /// A smaller group can consist mostly of members that have not caught up since their restores.
+    fn update_suspected_quorum(&mut self, group: &Group) {
+        if let Some(model) = self.groups.get_mut(&group.home) {
             let cosigners =
                 group.cosigners.iter().filter(|hub| model.suspected_members.contains(hub));
             let has_home = model.suspected_members.contains(&group.home);

@@ -7,7 +7,7 @@ use zoweave_client::types::{AgentState, RotateRequest};
 use zoweave_hub::Command;
 use zoweave_hub::health::Severity;
 use zoweave_protocol::{Instant, View};
-use zoweave_sim::{Agent, Host, Options, Simulation, StopKind};
+use zoweave_sim::{Agent, Host, Observation, Options, Simulation, StopKind};
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
@@ -15,6 +15,8 @@ const SEND_INTERVAL: Duration = Duration::from_millis(20);
 /// Without a fault, as measured in whole intervals.
 const NORMAL_WAIT: Duration = Duration::from_millis(40);
 const HOME: usize = 0;
+
+type InjectFault = fn(&mut Simulation, Host);
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 enum Fault {
@@ -101,13 +103,18 @@ impl Group {
     /// Sends a message per interval for `duration`, and returns the longest wait for the handler,
     /// rounded up to that interval.
     fn measure_longest_wait(&mut self, duration: Duration) -> Duration {
-        let count_handled =
-            |group: &Self| group.simulation.history().list_handled_messages(1).len() as u32;
-        let (first_index, send_count) =
-            (count_handled(self), duration.div_duration_f64(SEND_INTERVAL) as u32);
+        let send_count = duration.div_duration_f64(SEND_INTERVAL) as u32;
+        let (mut record_count, mut handled_count) = (self.simulation.history().records().len(), 0);
         let mut longest_wait = Duration::ZERO;
         for interval_count in 1.. {
-            let handled_count = count_handled(self) - first_index;
+            let records = &self.simulation.history().records()[record_count..];
+            record_count += records.len();
+            let observations = records.iter().map(|record| &record.observation);
+            handled_count += observations
+                .filter(|observation| {
+                    matches!(observation, Observation::HandlerStarted { node: 1, .. })
+                })
+                .count() as u32;
             if handled_count == send_count {
                 break;
             }
@@ -158,7 +165,7 @@ fn select_observer(backup: usize) -> usize {
 
 #[test]
 fn failover_and_failback_stay_within_their_bounds() {
-    let faults: [(&str, fn(&mut Simulation, Host), u32); 4] = [
+    let faults: [(&str, InjectFault, u32); 4] = [
         ("kill", |simulation, host| simulation.stop_host(host, StopKind::Kill), 100),
         ("stop", |simulation, host| simulation.request_stop(host, StopKind::Graceful), 100),
         ("pause", Simulation::pause_host, 500),
@@ -181,7 +188,7 @@ fn failover_and_failback_stay_within_their_bounds() {
 
 #[test]
 fn backup_that_is_down_paused_or_slow_delays_a_failover_little() {
-    let backup_faults: [(&str, fn(&mut Simulation, Host)); 3] = [
+    let backup_faults: [(&str, InjectFault); 3] = [
         ("killed", |simulation, host| simulation.stop_host(host, StopKind::Kill)),
         ("paused", Simulation::pause_host),
         ("slow", |simulation, host| simulation.set_sync_delay(host, SECOND)),

@@ -290,6 +290,7 @@ impl Network {
             Output::MarkAuthenticated { .. }
             | Output::Forward { .. }
             | Output::SetLiveness { .. }
+            | Output::Probe { .. }
             | Output::Reply { .. } => {}
         }
     }
