@@ -43,3 +43,16 @@ on which nobody listens yet. Each copy now gets new ones.
 
 - I gave the linters the lowest priority, set-up included. They took the set-up's lock first, and the tests waited 286 s for a starved `pip`.
 - I expected the Python regressions to be the longest stage. With 32 workers they are shorter than the build.
+
+## Failures in the first three runs
+
+All ran at load averages of up to 450. None was a collision between stages.
+
+| Test | Cause |
+|---|---|
+| The audit's `check_alert_causes` | A restored hub repeated an old alert ([54.6](bugs/54.6-false-reports-after-failover.md)). Fixed. |
+| `resource_properties_hold` | Probably [47.1](bugs/47.1-refused-stream-saturates-link.md), which its other seeds showed. |
+| `hub_returns_revocations_after_a_restore_of_the_whole_directory` | A request met the moment of a token's reset in which no token file exists. Fixed. |
+| The audit's `check_outbox_durability`, once | [19.3](bugs/19.3-recovery-fails-untransmitted-messages.md): three hubs were restored, and a node with untransmitted messages crashed. It can recur. |
+| `network_of_another_file_delays_the_links_and_is_not_overhead`, once | It counted no syncs, probably because `/metrics` took over the lab's timeout of 1 s. Not fixed. |
+| `test_resumed_worker_skips_the_answer_to_another_attempt`, once | The task had no result after 120 s. The cause is unknown. |
