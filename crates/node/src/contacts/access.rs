@@ -70,6 +70,9 @@ impl AccessRules {
 
     /// Ignores provisional blocks, since a thief may have written them.
     pub(super) fn is_allowed(&self, recipient: &Name, sender: AgentId) -> bool {
+        if self.rules.is_empty() && self.shadowed_rules.is_empty() {
+            return true;
+        }
         let get_stored = |selector: &Selector| match self.shadowed_rules.get(selector) {
             Some(stored) => *stored,
             None => self.rules.get(selector).copied(),
