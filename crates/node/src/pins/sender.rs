@@ -6,7 +6,7 @@ use zoweave_protocol::credentials::CredentialsError;
 use zoweave_protocol::key_log::start_verification;
 use zoweave_protocol::notice::{ExpectedNotice, NoticeError, check_notice_age};
 use zoweave_protocol::{
-    AlertKind, Credentials, Digest, Envelope, EnvelopeHeader, HubId, KeyState, Notice, PublicKey,
+    AlertKind, Credentials, Envelope, EnvelopeHeader, HubId, KeyState, Notice, PublicKey,
     Timestamp, Tip, codec,
 };
 use zoweave_runtime::store::AdmissionError;
@@ -82,7 +82,7 @@ impl Pins {
     }
 
     /// Checks the sender's log, notice and pin. For a known sender with a known notice this takes
-    /// a few map lookups and one hash of the notice.
+    /// a few map lookups and one comparison of the notice.
     pub fn check_sender(&mut self, context: &mut Context, envelope: &Envelope) -> SenderCheck {
         let sender = envelope.header.sender;
         let result = match self.recognize_credentials(context, envelope) {
@@ -156,18 +156,18 @@ impl Pins {
     ) -> Option<VerifiedSender> {
         let EnvelopeHeader { sender, sender_hub, sender_tip, .. } = envelope.header;
         let pin = self.table.get_pin(&context.io.store, sender)?;
-        let notice = pin.known_notice?;
+        let notice = pin.known_notice.as_ref()?;
         let is_known = (pin.state.tip, pin.state.home_hub) == (sender_tip, sender_hub)
             && !pin.state.is_retired()
             && notice.federation_version == context.federation.version()
             && check_notice_age(notice.issued_at, &context.config.settings, context.io.now.wall)
                 .is_ok()
-            && Digest::hash_bytes(envelope.credentials.get(..notice.byte_count)?) == notice.digest;
+            && envelope.credentials.starts_with(&notice.encoded);
         is_known.then(|| VerifiedSender {
             signing_key: pin.state.signing_key,
             home: sender_hub,
             notice_issued_at: notice.issued_at,
-            notice: envelope.credentials.slice(..notice.byte_count),
+            notice: envelope.credentials.slice(..notice.encoded.len()),
         })
     }
 
@@ -233,8 +233,7 @@ impl Pins {
     ) -> Bytes {
         let encoded_notice = codec::encode(notice);
         let known_notice = KnownNotice {
-            byte_count: encoded_notice.len(),
-            digest: Digest::hash_bytes(&encoded_notice),
+            encoded: encoded_notice.as_slice().into(),
             issued_at: notice.issued_at(),
             federation_version: context.federation.version(),
         };

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use zoweave_protocol::collections::{Cache, HashMap, HashSet};
 use zoweave_protocol::key_log::{Merge, merge_events};
 use zoweave_protocol::{
-    AgentId, Digest, Evidence, HubId, Instant, KeyEvent, KeyState, Settings, Timestamp, Tip,
+    AgentId, Evidence, HubId, Instant, KeyEvent, KeyState, Settings, Timestamp, Tip,
 };
 use zoweave_runtime::store::{Account, AccountKind, AdmissionError, Migration, ReservePurpose};
 use zoweave_runtime::token_bucket::{Rate, TokenBucket};
@@ -16,7 +16,7 @@ use zoweave_runtime::{Io, Store, Table, Timers};
 use super::sender::SenderRejection;
 use crate::{Reply, table_ids};
 
-/// A cached pin takes about 400 bytes, so a full cache takes 13 MiB.
+/// A cached pin takes about 400 bytes, and a sender's notice 600 more, so a full cache takes up to 32 MiB.
 const PIN_CACHE_CAPACITY: usize = 32_768;
 /// The encoded size of an event with both attachments.
 const EVENT_BYTES: u64 = 512;
@@ -78,11 +78,10 @@ pub(super) struct NoticeHistory {
     pub last_issued_at: Timestamp,
 }
 
-/// The length and digest of an encoded notice whose signatures were verified.
-#[derive(Debug, Clone, Copy)]
+/// A notice whose signatures were verified.
+#[derive(Debug, Clone)]
 pub(super) struct KnownNotice {
-    pub byte_count: usize,
-    pub digest: Digest,
+    pub encoded: Box<[u8]>,
     pub issued_at: Timestamp,
     /// The version in force at the verification. A later one may invalidate the notice.
     pub federation_version: u32,
