@@ -146,6 +146,13 @@ impl Store {
         account: &Account,
         byte_count: u64,
     ) -> Result<(), AdmissionError> {
+        // No account holds more than its ancestor, so one read usually decides for all levels.
+        if let Some(top_usage) = account.iterate_keys().next().map(|key| self.read_usage(&key)) {
+            let bounds = account.levels.iter().map(|level| (level.kind, top_usage, level.quota));
+            if self.check_levels(bounds, byte_count).is_ok() {
+                return Ok(());
+            }
+        }
         let levels = account.iterate_keys().zip(&account.levels);
         self.check_levels(
             levels.map(|(key, level)| (level.kind, self.read_usage(&key), level.quota)),

@@ -7,7 +7,7 @@ use zoweave_client::types::TaskRole;
 use zoweave_protocol::content::{Disposition, MessageContent, Rejection, TaskPart};
 use zoweave_protocol::{EnvelopeHeader, Failure, FailureReason, Timestamp};
 
-use super::admission::{Admission, exceeds_finished_share};
+use super::admission::{Admission, Capacity, exceeds_finished_share};
 use super::backlog::{Backlog, store_outcome};
 use super::logged_claims::{delete_superseded_import, may_have_lost_claim};
 use super::mailbox_barriers::MailboxBarriers;
@@ -30,6 +30,8 @@ pub(super) struct Recorder<'a> {
     pub barriers: &'a mut MailboxBarriers,
     pub superseded_copies: &'a mut SupersededCopies,
     pub admission: &'a Admission,
+    /// Before the copy has had any effect.
+    pub capacity: Capacity,
     /// The latest expiry of any deleted record.
     pub pruned_until: Timestamp,
 }
@@ -209,7 +211,11 @@ impl Recorder<'_> {
                 accepted.content.body.size_bytes().into(),
             ),
             Some(_) => exceeds_finished_share(services, &accepted, 0),
-            None => self.admission.exceeds_limit(self.backlog, services, &accepted),
+            // The copy may have freed the space of an earlier message with its id.
+            None => {
+                self.capacity == Capacity::Exceeded
+                    && self.admission.exceeds_limit(self.backlog, services, &accepted)
+            }
         };
         if exceeds_limit {
             return Some(build_limit_rejection(&accepted));

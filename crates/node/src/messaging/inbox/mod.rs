@@ -111,13 +111,14 @@ impl Inbox {
         accepted: AcceptedMessage,
     ) -> TransferAnswer {
         let Self { backlog, admission, dispatcher, superseded_copies, pruner, .. } = self;
-        if let Err(refusal) = admission.admit_message(backlog, services, stream, &accepted) {
-            return TransferAnswer::Refused(refusal);
-        }
+        let capacity = match admission.admit_message(backlog, services, stream, &accepted) {
+            Ok(capacity) => capacity,
+            Err(refusal) => return TransferAnswer::Refused(refusal),
+        };
         let queue = (accepted.header.recipient, accepted.content.queue.clone());
         let reserve_charge = admission.compute_reserve_charge(backlog, services, &accepted);
         let (barriers, pruned_until) = (&mut dispatcher.barriers, pruner.pruned_until());
-        Recorder { backlog, barriers, superseded_copies, admission, pruned_until }
+        Recorder { backlog, barriers, superseded_copies, admission, capacity, pruned_until }
             .record_message(services, accepted);
         if let Some(byte_count) = reserve_charge {
             admission.charge_reserve(services.now().monotonic, byte_count);

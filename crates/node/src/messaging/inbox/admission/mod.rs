@@ -53,6 +53,13 @@ pub(super) struct Admission {
     predecessor_budget: TokenBucket,
 }
 
+/// Whether the inbox's limits allowed an admitted copy to become a new message.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Capacity {
+    Available,
+    Exceeded,
+}
+
 struct RefusedStream {
     cause: FullResource,
     refused_at: Instant,
@@ -115,11 +122,10 @@ impl Admission {
         services: &Services,
         stream: LinkStream,
         accepted: &AcceptedMessage,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Capacity, Refusal> {
         let queue = (accepted.header.recipient, accepted.content.queue.clone());
-        if self.exceeds_limit(backlog, services, accepted)
-            && !has_record(backlog, services, accepted)
-        {
+        let exceeds_limit = self.exceeds_limit(backlog, services, accepted);
+        if exceeds_limit && !has_record(backlog, services, accepted) {
             let id = accepted.header.message_id;
             let is_disk_nearly_full = services.store().is_disk_nearly_full();
             let account = FullResource::Account(Box::new(accepted.into()));
@@ -133,7 +139,8 @@ impl Admission {
                 self.refuse_stream(services, stream, id, account);
             }
         }
-        self.check_refusal(stream)
+        self.check_refusal(stream)?;
+        Ok(if exceeds_limit { Capacity::Exceeded } else { Capacity::Available })
     }
 
     /// Returns the credit of `stream`, which has just added a message to `queue`.
