@@ -1,6 +1,9 @@
 //! An agent's entry in the session log: how far its node has got, and which messages it may have
 //! given to a handler. docs/protocol/session-log.md gives the rules.
 
+use std::sync::LazyLock;
+
+use blake3::hazmat::{ContextKey, HasherExt, hash_derive_key_context};
 use serde::{Deserialize, Serialize};
 
 use crate::{AgentId, DecryptionKey, MessageId, Name, StateVersion, Timestamp, codec};
@@ -19,7 +22,9 @@ impl LoggedClaim {
     /// The digest is keyed with the recipient's name, which no hub is sent, and which a node
     /// recovers even after it has lost its disk and replaced its rotation secret.
     pub fn compute_digest(recipient_name: &Name, sender: AgentId, id: MessageId) -> [u8; 16] {
-        let mut hasher = blake3::Hasher::new_derive_key("zoweave 2 claim digest");
+        static CONTEXT: LazyLock<ContextKey> =
+            LazyLock::new(|| hash_derive_key_context("zoweave 2 claim digest"));
+        let mut hasher = blake3::Hasher::new_from_context_key(&CONTEXT);
         let digest = hasher.update(&sender.0).update(&id.0).update(recipient_name.as_bytes());
         let digest = digest.finalize();
         std::array::from_fn(|index| digest.as_bytes()[index])
@@ -34,7 +39,9 @@ impl LoggedClaim {
     /// Returns the element of [`SessionEntry::deliveries`] for this claim. Its digest is a MAC under the
     /// recipient's `key`, so a hub cannot compute it from the claim.
     pub fn authenticate_delivery(self, key: &DecryptionKey) -> Self {
-        let mut hasher = blake3::Hasher::new_derive_key("zoweave 2 delivery mac");
+        static CONTEXT: LazyLock<ContextKey> =
+            LazyLock::new(|| hash_derive_key_context("zoweave 2 delivery mac"));
+        let mut hasher = blake3::Hasher::new_from_context_key(&CONTEXT);
         hasher.update(key.expose_seed()).update(&self.digest);
         let mac = hasher.update(&self.expires_at.0.to_be_bytes()).finalize();
         Self { digest: std::array::from_fn(|index| mac.as_bytes()[index]), ..self }
