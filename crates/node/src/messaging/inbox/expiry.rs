@@ -20,6 +20,12 @@ const PAGE_ROW_COUNT: usize = 64;
 /// A scan indexes the messages that expire within this time again, which bounds the rate of scans.
 const SCAN_HORIZON: Duration = Duration::from_mins(10);
 
+/// An agent's entries within this period get one time. They then sort by agent and sender, whose
+/// identifiers the store's prefix compression omits.
+const SHARED_CHECK_PERIOD_MS: u64 = 1 << 16;
+/// Shorter entries take little space in total, and are not worth a second check.
+const MIN_SHARED_CHECK_DELAY: Duration = Duration::from_hours(1);
+
 pub(super) struct MessageExpiry {
     index: ExpiryIndex<InboxKey>,
     downtime: DowntimeExpiry,
@@ -46,10 +52,17 @@ impl MessageExpiry {
         self.downtime.add_message(message);
     }
 
-    /// Checks the message as soon as the steady time reaches `time`.
+    /// Checks the message as soon as the steady time reaches `time`. A distant check first comes up to
+    /// [`SHARED_CHECK_PERIOD_MS`] early, and its owner repeats it.
     pub fn schedule_check(&mut self, services: &mut Services, time: Timestamp, key: InboxKey) {
         let io = &mut services.context.io;
-        self.index.insert_urgent(&mut io.store, io.clock.convert_to_run_time(time), key);
+        let mut run_time = io.clock.convert_to_run_time(time);
+        if run_time >= io.clock.run_time() + MIN_SHARED_CHECK_DELAY {
+            // Each agent has its own phase, so that the checks of all do not come at once.
+            let phase = u64::from(u16::from_be_bytes([key.agent.0[0], key.agent.0[1]]));
+            run_time.0 -= (run_time.0 + phase) % SHARED_CHECK_PERIOD_MS;
+        }
+        self.index.insert_urgent(&mut io.store, run_time, key);
     }
 
     /// Checks the message again at `run_time`, or with a later batch.
