@@ -44,9 +44,23 @@ When the account is full, a restored sender's copy stays at the hub. Any other s
 
 An index from senders to recipients would cost every message. A scan instead seeks from pair to pair, at most every 2 s, and reads only the rows of the senders that are due.
 
+## On real processes
+
+100,000 messages of 1 kB from one sender, on a busy machine, one run each:
+
+| They waited in | The sender | Dead letters | First and last, after the recovery | Queue count |
+|---|---|--:|---|--:|
+| An inbox | Was restored | 100,000 | 10.0 s, 11.8 s | 0 |
+| A mailbox, whose node then started | Was restored | 100,000 | 18.4 s, 20.4 s | 0 |
+| Either | Rotated | 0 in 45 s | | 100,000 |
+
+No call for the metrics and queues took over 0.18 s meanwhile.
+
 ## What the simulator found
 
 Ordinary seeds rarely restore a sender whose mail waits: removing either rule failed 1 and 3 of 400. In the scenario `HeldMail` it fails 24 and 34 of 60.
 
 That scenario then failed 7 of 700 seeds with all rules. A recipient had restarted between a claim and its offer, and the sender was restored meanwhile. The claim was withheld, and with a
 live consumer would have become a dead letter only 7 days after its expiry. It is now reported too. It stays claimed, since a handler may have it, and an acknowledgement withdraws the dead letter.
+
+After that, none of 1,200 such seeds and 12,000 ordinary ones failed the property. Two earlier failures were the checker's: a hub's answer can follow that of the recipient's node, so it took a delivered copy for a stored one.

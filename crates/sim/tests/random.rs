@@ -32,7 +32,7 @@ fn promises_hold_under_random_faults() {
 
 #[test]
 fn promises_hold_in_each_scenario() {
-    let report = run_sweep(FIRST_SCENARIO_SEED..FIRST_SCENARIO_SEED + 420, None);
+    let report = run_sweep(FIRST_SCENARIO_SEED..FIRST_SCENARIO_SEED + 480, None);
     println!("seeds per exemption: {:?}", report.exemption_counts);
     assert_eq!(report.failures, []);
     for reason in ["blocked", "canceled", "expired", "rejected", "too_many_attempts"] {
