@@ -72,6 +72,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | Entry | Subject |
 |---|---|
 | [message-path](message-path.md) | The CPU time and latency of one message |
+| [inbox-cpu](inbox-cpu.md) | The recipient's work and bytes per message |
 | [sealing](sealing.md) | Public-key operations per message, or amortized |
 | [receipt-tokens](receipt-tokens.md) | A receipt without public-key operations |
 | [node-cost](node-cost.md) | What a lone message costs its two nodes |
