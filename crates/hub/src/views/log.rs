@@ -29,6 +29,8 @@ pub(super) const MAX_PAGE_LENGTH: usize = 2048;
 /// Claims are dropped a row at a time, so a row has a small part of the limit.
 const MAX_ROW_LENGTH: usize = MAX_CLAIM_COUNT / 128;
 const ROW_OVERHEAD_BYTES: u64 = size_of::<(ClaimKey, Timestamp)>() as u64;
+/// Only a forged position is higher. A view then starts at index 0, so that its indexes cannot overflow.
+const MAX_INITIAL_INDEX: u64 = 1 << 62;
 const EXPIRY_SCAN_INTERVAL: Duration = Duration::from_mins(1);
 
 pub(super) const HEADERS: Table<HubId, Header> = Table::new(table_ids::SESSION_LOG_HEADERS);
@@ -182,8 +184,10 @@ impl SessionLog {
 
     /// Makes the present entries the start of the view `tag`, whose primary this hub is.
     pub fn install_as_primary(&mut self, io: &mut Io<Reply>, tag: u64) {
-        let position = Position { tag, index: self.position().index + 1 };
-        match self.state().is_dirty && !mutation::is_removed(Rule::DirtyLogIsCompared) {
+        let LogState { position: Position { index, .. }, is_dirty } = self.state();
+        let position =
+            Position { tag, index: if index < MAX_INITIAL_INDEX { index + 1 } else { 0 } };
+        match position.index == 0 || (is_dirty && !mutation::is_removed(Rule::DirtyLogIsCompared)) {
             true => self.set_state(&mut io.store, LogState { position, is_dirty: false }),
             false => self.append_batch(io, Batch { tag, reports: Vec::new() }),
         }

@@ -74,12 +74,13 @@ impl Survey<'_> {
         }
         let highest = ranking[0].1.state.position;
         ranking.retain(|(_, answer)| answer.state.position.tag == highest.tag);
-        if let Some((writer, _)) = ranking.iter().find(|(_, answer)| answer.trust == Trust::Writer)
+        let is_writer = |(_, answer): &&(HubId, Answer)| answer.trust == Trust::Writer;
+        if ranking.iter().filter(is_writer).any(|(hub, _)| *hub == self.proposer) {
+            return Some(LogOrigin::Sources(Vec::new()));
+        }
+        if !ranking.iter().any(|entry| is_writer(&entry))
+            && (highest == Position::default() || self.has_lost_majority(highest.tag))
         {
-            if *writer == self.proposer {
-                return Some(LogOrigin::Sources(Vec::new()));
-            }
-        } else if highest == Position::default() || self.has_lost_majority(highest.tag) {
             return Some(LogOrigin::Empty);
         }
         // The second highest goes first. The highest can then only add to it, even if it is forged.
@@ -200,6 +201,7 @@ mod tests {
             ("two equally ahead", "T5.7 T5.9 T5.9 T5.7 ? -", "[1]"),
             ("later tag with a lower index", "T5.9 T6.8 T6.8 T5.9 ? -", "[1]"),
             ("writer ignores a forged index", "W5.7 T5.99 T5.7 T5.7 ? ?", "[]"),
+            ("writer ignores a forged writer", "W5.7 W5.99 T5.7 T5.7 ? ?", "[]"),
             ("lone tag, one may answer", "T5.7 T9.8 T5.7 T5.7 ? -", "wait"),
             ("lone tag, refuted", "T5.7 T9.8 T5.7 T5.7 T5.7 -", "[]"),
             ("lone tag, not refuted", "T5.7 T9.8 T5.7 T5.7 U5.7 -", "[1]"),

@@ -162,6 +162,7 @@ impl Member {
     }
 
     pub fn handle_proposal_reply(&mut self, context: &Context, peer: HubId, reply: ViewReply) {
+        let number = self.promised_number();
         let Some(proposal) = &mut self.proposal else { return };
         match (reply, &proposal.phase, &mut proposal.repeated_voters) {
             (ViewReply::PreVoted(status), Phase::PreVote, _) => proposal.record_vote(peer, status),
@@ -172,6 +173,8 @@ impl Member {
             ) => {
                 proposal.last_view = proposal.last_view.max(accepted);
                 proposal.record_vote(peer, status);
+                // Only a forged tag is that high. A log that took it would outrank every later view's.
+                let log = log.filter(|state| state.position.tag < number);
                 let (trust, round_trip) = (status.trust, get_round_trip(context, peer));
                 proposal
                     .positions

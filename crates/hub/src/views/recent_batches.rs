@@ -28,7 +28,8 @@ impl RecentBatches {
 
     /// Whether the log has passed through `position`, and every later batch is still here.
     pub fn continues_from(&self, position: Position) -> bool {
-        let offset = position.index.checked_sub(self.base.index + 1);
+        let offset =
+            position.index.checked_sub(self.base.index).and_then(|count| count.checked_sub(1));
         let batch = offset.and_then(|offset| self.batches.get(offset as usize));
         position == self.base || batch.is_some_and(|batch| batch.tag == position.tag)
     }
