@@ -254,6 +254,10 @@ impl Views {
             }
             (Some(LinkRole::OutboundHub(_)), ViewBody::FeedReply(reply)) => {
                 member.handle_feed_reply(context, (link, request_id), reply);
+                // Nodes return only the home hub's counter, which an acting primary's reports do not raise.
+                if member.get_followed_view().is_some_and(|view| view.primary != home) {
+                    self.guard.request_counter();
+                }
             }
             _ => context.reject_frame(link, "View"),
         }
