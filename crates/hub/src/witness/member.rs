@@ -3,7 +3,7 @@
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::record_proof::{RecordProofs, build_record_proofs};
 use zoweave_protocol::wire::group::{
-    AgentUpdate, GroupBody, GroupReply, GroupRequest, GroupView, MemberState, Proposal,
+    AgentUpdate, DiskState, GroupBody, GroupReply, GroupRequest, GroupView, MemberState, Proposal,
 };
 use zoweave_protocol::{AgentId, Group, HubId, Instant};
 use zoweave_runtime::scheduling::{Cost, Job, StepBudget};
@@ -412,6 +412,16 @@ impl Member {
             }
             GroupRequest::ConfirmRenewal { .. } => {}
             GroupRequest::ReportGroupRestore => {
+                // A current member pulls from no recovering one, so only this confirms its version.
+                if self.catch_up.state().is_current() {
+                    let now = context.io.now.monotonic;
+                    self.catch_up.restores.record_disk_state(
+                        inbound.peer,
+                        DiskState::Restored,
+                        now,
+                    );
+                    self.request_flush();
+                }
                 if let Some(proposer) = &mut self.proposer {
                     let (replica, restores) = (&mut self.replica, &mut self.catch_up.restores);
                     let threshold = restores.get_restore_threshold(&replica.group);
