@@ -55,6 +55,10 @@ pub enum LogFact {
         agent: AgentId,
         version: StateVersion,
     },
+    VersionsConfirmed {
+        home: HubId,
+        versions: Vec<(AgentId, StateVersion)>,
+    },
     /// The hub sent a recovered node no entry, or one from which claims were dropped.
     IncompleteEntrySent {
         agent: AgentId,

@@ -14,7 +14,7 @@ use crate::log_monitor::LogMonitor;
 use crate::lookup_monitor::LookupMonitor;
 use crate::mail_monitor::MailMonitor;
 use crate::network::Path;
-use crate::{Host, Observation};
+use crate::{Host, LogFact, Observation};
 
 /// The steps of the protocol right after which a fault is most likely to matter.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -72,6 +72,13 @@ impl FrameMonitor {
             }
             (_, _, Frame::Session(SessionFrame::JoinWithTicket { ticket, .. })) => {
                 self.joined_groups.insert(path.connection, ticket.home);
+            }
+            (Host::Hub(hub), _, Frame::Session(SessionFrame::ConfirmVersions(versions))) => {
+                let (home, versions) = (self.joined_groups[&path.connection], versions.clone());
+                record(Observation::Log {
+                    hub,
+                    fact: LogFact::VersionsConfirmed { home, versions },
+                });
             }
             (Host::Node(_), Host::Hub(hub), Frame::Session(SessionFrame::Login(logins))) => {
                 for &Login { number, agent, tip, ref intent, .. } in logins {

@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::ops::Range;
 
 use zoweave_protocol::mutation::Rule;
-use zoweave_sim::random::{FIRST_SCENARIO_SEED, Sweep, SweepReport, run_seed};
+use zoweave_sim::random::{FIRST_QUORUM_SEED, FIRST_SCENARIO_SEED, Sweep, SweepReport, run_seed};
 
 fn run_sweep(seeds: Range<u64>, removed_rule: Option<Rule>) -> SweepReport {
     let thread_count = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
@@ -40,6 +40,14 @@ fn promises_hold_in_each_scenario() {
     }
 }
 
+/// These seeds have up to six hubs. With more, about one in 300 finds the open bug 55.1.
+#[test]
+fn promises_hold_while_minorities_are_rolled_back() {
+    let report = run_sweep(FIRST_QUORUM_SEED..FIRST_QUORUM_SEED + 200, None);
+    assert_eq!(report.failures, []);
+    assert_ne!(report.restore_count, 0);
+}
+
 #[test]
 fn seed_determines_the_history() {
     let format_history = |seed| format!("{:?}", run_seed(seed, None).0.history());
@@ -69,5 +77,11 @@ fn frequent_counterexamples_are_found() {
         Rule::FirstVersionIsPresentedVersion,
     ] {
         assert_ne!(run_sweep(0..5000, Some(rule)).failures, [], "{rule:?}");
+    }
+    for rule in
+        [Rule::InstallReplacesEntries, Rule::StartClearsTrust, Rule::VerdictAwaitsConfirmation]
+    {
+        let seeds = FIRST_QUORUM_SEED..FIRST_QUORUM_SEED + 5000;
+        assert_ne!(run_sweep(seeds, Some(rule)).failures, [], "{rule:?}");
     }
 }

@@ -242,11 +242,15 @@ impl LogModel {
                 let (log, tag) =
                     (self.groups.entry(change.home).or_default(), change.state.position.tag);
                 let is_new_tag = self.stored_tags.insert((hub, change.home), tag) != Some(tag);
-                let is_own_view = |view: &View| (view.number, view.primary) == (tag, hub);
+                // A proposer can also read the log of a view that it led before its restore.
+                let restore_index = self.hubs.get(&hub).map_or(0, |disk| disk.undone_indexes.end);
+                let is_own_view = |(view, proposal_index): (&View, &usize)| {
+                    (view.number, view.primary) == (tag, hub) && *proposal_index > restore_index
+                };
                 if is_new_tag
                     && !is_restored
                     && !change.state.is_dirty
-                    && log.proposals.keys().any(is_own_view)
+                    && log.proposals.iter().any(is_own_view)
                 {
                     log.end_rollbacks(hub, index);
                 }
@@ -275,6 +279,7 @@ impl LogModel {
                     self.stored_entries.insert((agent, home), Confirmation { index, view });
                 }
             }
+            LogFact::VersionsConfirmed { .. } => {}
             LogFact::IncompleteEntrySent { agent } => {
                 _ = self.incomplete_imports.insert(agent, index)
             }
@@ -293,12 +298,8 @@ impl LogModel {
     fn find_loss_cause(&self, agent: AgentId, home: HubId) -> Option<EntryLossCause> {
         let (log, stored) =
             (self.groups.get(&home)?, self.stored_entries.get(&(agent, home)).copied());
-        let is_unreachable_former_member = |hub| {
-            let outage_index = self.hubs.get(&hub).map(|disk| disk.outage_index);
-            log.versions.last().is_some_and(|group| !group.contains(hub))
-                && (outage_index > stored.map(|stored| stored.index)
-                    || self.outages.iter().any(|hubs| hubs.contains(&hub)))
-        };
+        let since = stored.map_or(0, |stored| stored.index);
+        let is_unreachable_former_member = |hub| self.is_unreachable_former_member(log, hub, since);
         if log.has_majority_rollback(stored, |_| true, |_| false) {
             return Some(EntryLossCause::Restore);
         }
@@ -337,6 +338,35 @@ impl LogModel {
     pub fn has_lost_view(&self, agent: AgentId, home: HubId) -> bool {
         let stored = self.stored_entries.get(&(agent, home));
         stored.is_some_and(|stored| self.groups[&home].lost_views.contains(&stored.view))
+    }
+
+    /// Returns whether a majority of the group was ever rolled back and not yet trusted again. A former
+    /// member counts if it was unreachable after `index`.
+    pub fn find_majority_rollback(&self, home: HubId, index: usize) -> Option<EntryLossCause> {
+        let log = &self.groups[&home];
+        if log.has_majority_rollback(None, |_| true, |_| false) {
+            return Some(EntryLossCause::Restore);
+        }
+        log.has_majority_rollback(
+            None,
+            |_| true,
+            |hub| self.is_unreachable_former_member(log, hub, index),
+        )
+        .then_some(EntryLossCause::UnreachableFormerMember)
+    }
+
+    fn is_unreachable_former_member(&self, log: &GroupLog, hub: HubId, since: usize) -> bool {
+        log.versions.last().is_some_and(|group| !group.contains(hub))
+            && (self.hubs.get(&hub).is_some_and(|disk| disk.outage_index > since)
+                || self.outages.iter().any(|hubs| hubs.contains(&hub)))
+    }
+
+    /// Whether the members that are rolled back and not yet trusted again stay a minority with `hub`.
+    pub fn may_roll_back(&self, hub: HubId) -> bool {
+        self.groups.values().all(|log| {
+            let is_open = |rollback: &Rollback| rollback.indexes.end == usize::MAX;
+            !log.has_majority_rollback(None, is_open, |member| member == hub)
+        })
     }
 
     pub fn get_report_index(&self, agent: AgentId) -> usize {

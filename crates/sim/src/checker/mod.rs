@@ -16,6 +16,7 @@ mod message_model;
 mod messages;
 mod model;
 mod notices;
+mod quorum_invariants;
 mod restores;
 mod senders;
 mod tasks;
@@ -102,6 +103,7 @@ pub(crate) fn check_records<'a>(
         (Property::NoFalseAlert, &mut alerts::AlertCheck),
         (Property::NoFalseAlert, &mut held_mail::DeadLetterCheck),
         (Property::Invariant, &mut claim_invariants::ClaimInvariants::default()),
+        (Property::Invariant, &mut quorum_invariants::QuorumInvariants::default()),
         (Property::Invariant, &mut view_invariants::ViewInvariants::default()),
     ];
     for record in records {

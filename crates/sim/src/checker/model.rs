@@ -531,6 +531,11 @@ impl<'a> Model<'a> {
         self.federations.iter().flat_map(|federation| federation.groups())
     }
 
+    /// Whether the invariants of the quorum log still apply after a rollback of `hub`.
+    pub fn may_roll_back(&self, hub: usize) -> bool {
+        self.log.may_roll_back(self.get_hub_id(hub))
+    }
+
     pub fn has_group_loss(&self, agent: AgentId) -> bool {
         self.list_home_hubs(agent).any(|hub| self.has_group_loss_since(hub, 0))
     }

@@ -46,6 +46,8 @@ pub(crate) enum FilterKey {
     Script,
     FrameLoss,
     ViewRequests,
+    Batches,
+    Copies,
     MemberState,
     NodeFrames,
     ClaimFlood,

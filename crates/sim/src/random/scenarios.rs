@@ -7,6 +7,7 @@ use rand::RngExt;
 use zoweave_client::types::{Access, AccessRule, MessageKey, SendRequest};
 use zoweave_node::command::{ContactsCommand, OutboxCommand};
 use zoweave_protocol::Settings;
+use zoweave_protocol::federation::HubLocation;
 use zoweave_protocol::settings::SettingOverrides;
 
 use super::Driver;
@@ -16,6 +17,8 @@ use crate::{ConsumerMode, Host, MessageRequest, Observation, Options, Simulation
 
 /// The seeds from this one on take the scenarios in turn.
 pub const FIRST_SCENARIO_SEED: u64 = 1_000_000_000_000;
+/// The seeds from this one on take [`Scenario::Quorum`].
+pub const FIRST_QUORUM_SEED: u64 = 2 * FIRST_SCENARIO_SEED;
 
 const SHORT_TTL: Duration = Duration::from_secs(60);
 const LONG_WAIT: Duration = Duration::from_secs(200);
@@ -41,6 +44,8 @@ pub(super) enum Scenario {
     Refusals,
     /// Senders that are restored while a hub or an inbox holds their mail.
     HeldMail,
+    /// Rollbacks of a minority around installs, copies and view changes.
+    Quorum,
 }
 
 macro_rules! list_actions {
@@ -62,6 +67,9 @@ impl Scenario {
     ];
 
     pub fn from_seed(seed: u64) -> Option<Self> {
+        if seed >= FIRST_QUORUM_SEED {
+            return Some(Self::Quorum);
+        }
         Some(Self::ALL[(seed.checked_sub(FIRST_SCENARIO_SEED)? % Self::ALL.len() as u64) as usize])
     }
 
@@ -106,6 +114,12 @@ impl Scenario {
                 open_task 40, update_task 40, rotate_routinely 50, rotate_in_emergency 15, stop_node 60,
                 undo_restore 30, restore_node 30, move_agent 20, force_failover 30, exhaust_attempts 20
             ),
+            Self::Quorum => list_actions!(
+                send_message 100, withhold_batches 80, roll_back_member 70, roll_back_minority 50,
+                wipe_member 40, restart_member 70, prolong_copies 40, interrupt_copy 30, hold_view_requests 50,
+                stop_view_hubs 50, partition_view 40, pause_view_hub 25, isolate_hub 25, stop_all_hosts 20,
+                slow_down_member 15, change_federation 40, restore_node 40, stop_node 40, delay_frames 25
+            ),
         }
     }
 
@@ -116,9 +130,23 @@ impl Scenario {
             Self::LongLifetimes => overrides.message_ttl = Some(SHORT_TTL),
             Self::DisjointGroups => assign_disjoint_groups(options),
             Self::CommandsDuringFailover => options.hub_count = options.hub_count.max(4),
+            Self::Quorum => assign_areas(options),
             Self::ReusedKeys | Self::Refusals | Self::HeldMail => {}
         }
         options.settings = Settings::new(overrides).expect("the overrides are within their limits");
+    }
+}
+
+/// Takes 3 to 8 hubs, for 40 seeds each. Every third seed puts the last two into another area.
+fn assign_areas(options: &mut Options) {
+    let hub_count = [3, 4, 4, 5, 6, 7, 8][((options.seed - FIRST_QUORUM_SEED) / 40 % 7) as usize];
+    options.hub_count = hub_count;
+    options.node_hubs.iter_mut().for_each(|hub| *hub %= hub_count);
+    if options.seed % 3 == 1 {
+        let areas = (0..hub_count).map(|hub| if hub + 2 < hub_count { "near" } else { "far" });
+        let locations =
+            areas.map(|area| HubLocation { area: Some(area.to_owned()), ..HubLocation::default() });
+        options.hub_locations = locations.collect();
     }
 }
 
@@ -307,7 +335,7 @@ impl Driver {
         self.simulation.set_consumer_mode(node, ConsumerMode::Acknowledge);
     }
 
-    fn run_for_hops(&mut self, max_hop_count: u32) {
+    pub(super) fn run_for_hops(&mut self, max_hop_count: u32) {
         let hop_count = self.rng.random_range(0..=max_hop_count);
         self.simulation.run_for(self.profile.compute_hop_time() * hop_count);
     }

@@ -197,7 +197,7 @@ impl Driver {
     }
 
     /// Returns a node, and the primary and the backup of the group in which it attached last.
-    fn choose_view(&mut self) -> (Host, [Host; 2]) {
+    pub(super) fn choose_view(&mut self) -> (Host, [Host; 2]) {
         let node = self.choose_node();
         let (history, federation) = (self.simulation.history(), self.simulation.federation());
         let group = self.find_home(node).map(|home| self.simulation.hub_id(home));

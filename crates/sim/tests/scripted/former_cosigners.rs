@@ -113,3 +113,67 @@ fn group_signs_after_restores_of_its_home_hub_and_a_cosigner_to_different_versio
     assert!(info.state == AgentState::Attached, "bug 41.4: the agent does not attach: {info:?}");
     simulation.check_promises().unwrap();
 }
+
+#[test]
+fn group_signs_if_its_restored_home_hub_catches_up_before_two_restored_cosigners() {
+    let options = Options { hub_count: 6, node_hubs: vec![0], ..Options::default() };
+    let mut simulation = Simulation::start(options);
+    let agent = simulation.create_agent(0, "agent");
+    simulation.run_for(Duration::from_secs(2));
+    // The first change leaves four cosigners, and the second replaces one of them by hub 5.
+    let remove_hub = |name: &str| FederationChange::RemoveHubs(vec![name.into()]);
+    let base = simulation.federation().file().clone();
+    let file = publish_change(&mut simulation, 0, &base, remove_hub("hub5"));
+    simulation.run_for(Duration::from_secs(2));
+    let hubs = [0, 1, 2].map(Host::Hub);
+    let backups = hubs.map(|hub| (hub, simulation.take_backup(hub).with_restore_mark()));
+    publish_change(&mut simulation, 0, &file, remove_hub("hub4"));
+    simulation.run_for(Duration::from_secs(2));
+
+    simulation.stop_host(NODE, StopKind::Kill);
+    backups.iter().for_each(|(hub, backup)| simulation.restore_disk(*hub, backup));
+    simulation.filter_frames(FrameAction::Drop, move |sender, _, frame| {
+        sender == hubs[2] && matches!(frame, Frame::Group(_))
+    });
+    hubs.into_iter().for_each(|hub| simulation.start_host(hub));
+    simulation.run_for(Duration::from_secs(10));
+    simulation.clear_frame_filter();
+    simulation.start_host(NODE);
+    simulation.run_for(Duration::from_mins(1));
+
+    let info: AgentInfo = simulation.call_node(0, IdentityCommand::Get { agent: agent.name });
+    assert!(info.state == AgentState::Attached, "the agent does not attach: {info:?}");
+    simulation.check_promises().unwrap();
+}
+
+#[test]
+#[should_panic(expected = "bug 55.1: ")]
+fn hub_that_joins_after_separate_restores_of_its_cosigners_reports_no_group_restore() {
+    let options = Options { hub_count: 5, node_hubs: vec![0], ..Options::default() };
+    let mut simulation = Simulation::start(options);
+    simulation.run_for(Duration::from_secs(2));
+    let mut file = simulation.federation().file().clone();
+    let entry = simulation.federation().hubs()[4].clone();
+    for _ in 0..2 {
+        file = publish_change(
+            &mut simulation,
+            0,
+            &file,
+            FederationChange::RemoveHubs(vec![entry.name.clone()]),
+        );
+        simulation.run_for(Duration::from_secs(5));
+    }
+    for hub in (1..4).map(Host::Hub) {
+        let backup = simulation.take_backup(hub).with_restore_mark();
+        simulation.restore_host(hub, &backup);
+        simulation.run_for(Duration::from_secs(30));
+    }
+
+    publish_change(&mut simulation, 0, &file, FederationChange::AddHubs(vec![entry.into()]));
+    simulation.run_for(Duration::from_secs(30));
+
+    let alerts = simulation.history().list_alerts();
+    let is_reported =
+        alerts.iter().any(|(_, alert)| alert.detail.contains("were restored together"));
+    assert!(!is_reported, "bug 55.1: the new group counts as restored");
+}

@@ -38,7 +38,7 @@ pub fn process_message(simulation: &mut Simulation, message: MessageIndex) {
 }
 
 /// Returns whether bob recovers, and `message` has run only once.
-fn is_restore_detected(
+pub fn is_restore_detected(
     mut simulation: Simulation,
     backups: impl IntoIterator<Item = (Host, Backup)>,
     bob: &Agent,

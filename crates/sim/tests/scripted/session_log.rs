@@ -109,10 +109,13 @@ pub fn drop_view_frames(simulation: &mut Simulation, is_dropped: fn(&ViewBody) -
 pub fn hold_reports(simulation: &mut Simulation, receivers: Vec<Host>) {
     simulation.filter_frames(FrameAction::Hold, move |_, receiver, frame| {
         receivers.contains(&receiver)
-            && matches!(frame, Frame::View(frame)
-                if matches!(&frame.body, ViewBody::FeedReply(FeedReply::Batches { batches, .. })
-                    if batches.iter().any(|batch| !batch.reports.is_empty())))
+            && matches!(frame, Frame::View(frame) if has_reports(&frame.body))
     });
+}
+
+pub fn has_reports(body: &ViewBody) -> bool {
+    matches!(body, ViewBody::FeedReply(FeedReply::Batches { batches, .. })
+        if batches.iter().any(|batch| !batch.reports.is_empty()))
 }
 
 pub fn is_list_request(body: &ViewBody) -> bool {
