@@ -56,7 +56,8 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 |---|---|
 | [tunnels](tunnels.md) | Links through a third hub |
 | [link-liveness](link-liveness.md) | Telling a slow link from a dead one |
-| [session-log](session-log.md) | Storing each node's progress at two hubs |
+| [quorum-log](quorum-log.md) | Storing each node's progress at a majority |
+| [session-log](session-log.md) | Its predecessor at two hubs |
 | [report-cost](report-cost.md) | What that costs, in two memories and on two disks |
 | [inbox-session-log](inbox-session-log.md) | What the inbox logs, and what a recovery fails |
 | [views](views.md) | View changes and failure detection |
