@@ -72,7 +72,7 @@ enum Timer {
 
 impl Identity {
     pub fn find_agent(&self, name: &str) -> Option<AgentId> {
-        self.keys.find_id(name)
+        self.keys.ids_by_name().get(name).copied()
     }
 
     /// As [`Self::find_agent`], for a name in an API request.

@@ -33,8 +33,6 @@ use crate::{Context, Event};
 pub struct Keys {
     controllers: HashMap<AgentId, Controller>,
     ids_by_name: BTreeMap<Name, AgentId>,
-    /// The same entries, for the lookup that each API call makes.
-    hashed_names: HashMap<Name, AgentId>,
     pub secrets: Secrets,
     /// Whether the hubs have listed no agent that the store lacks.
     pub has_all_agents: bool,
@@ -63,10 +61,6 @@ impl Keys {
         self.controllers.values()
     }
 
-    pub fn find_id(&self, name: &str) -> Option<AgentId> {
-        self.hashed_names.get(name).copied()
-    }
-
     pub fn ids_by_name(&self) -> &BTreeMap<Name, AgentId> {
         &self.ids_by_name
     }
@@ -76,7 +70,6 @@ impl Keys {
         let mut keys = Self {
             controllers: HashMap::with_capacity_and_hasher(rows.len(), Default::default()),
             ids_by_name: BTreeMap::new(),
-            hashed_names: HashMap::default(),
             secrets: Secrets::load(context.config),
             has_all_agents: false,
             is_discovering: true,
@@ -182,7 +175,6 @@ impl Keys {
     }
 
     fn insert_controller(&mut self, controller: Controller) -> &Controller {
-        self.hashed_names.insert(controller.name().clone(), controller.id());
         self.ids_by_name.insert(controller.name().clone(), controller.id());
         self.controllers.entry(controller.id()).insert_entry(controller).into_mut()
     }

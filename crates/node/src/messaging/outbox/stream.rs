@@ -3,7 +3,7 @@
 //! The messages form a doubly linked list in the store. Memory holds only the list's ends and a
 //! cursor, so a backlog costs no memory, and resending it is one assignment to the cursor.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::expiry_chain::ExpiryChain;
@@ -313,8 +313,7 @@ fn update_message(store: &mut Store, key: OutboxKey, update: impl FnOnce(&mut Pe
 /// The streams that have a pending message, and the order in which they transmit.
 #[derive(Default)]
 pub(super) struct Streams {
-    by_key: HashMap<StreamKey, Box<Stream>>,
-    sorted_keys: BTreeSet<StreamKey>,
+    by_key: BTreeMap<StreamKey, Box<Stream>>,
     /// Each key as its recipient, agent and queue.
     by_recipient: BTreeSet<(AgentId, AgentId, Option<Name>)>,
     /// By the window for which the stream waits, or `None` if that is not yet known. No list is empty.
@@ -324,7 +323,7 @@ pub(super) struct Streams {
 
 impl Streams {
     pub fn iter(&self) -> impl Iterator<Item = (&StreamKey, &Stream)> {
-        self.sorted_keys.iter().map(|key| (key, self.by_key[key].as_ref()))
+        self.by_key.iter().map(|(key, stream)| (key, stream.as_ref()))
     }
 
     pub fn len(&self) -> usize {
@@ -349,15 +348,13 @@ impl Streams {
 
     pub fn get_or_create(&mut self, key: &StreamKey) -> &mut Stream {
         self.by_key.entry(key.clone()).or_insert_with(|| {
-            self.sorted_keys.insert(key.clone());
             self.by_recipient.insert((key.recipient, key.agent, key.queue.clone()));
             Box::default()
         })
     }
 
     pub fn remove(&mut self, key: &StreamKey) {
-        self.by_key.swap_remove(key);
-        self.sorted_keys.remove(key);
+        self.by_key.remove(key);
         self.by_recipient.remove(&(key.recipient, key.agent, key.queue.clone()));
     }
 
@@ -400,13 +397,13 @@ impl Streams {
     }
 
     pub fn list_matching(&self, is_match: impl Fn(&Stream) -> bool) -> Vec<StreamKey> {
-        let matches = self.iter().filter(|(_, stream)| is_match(stream));
+        let matches = self.by_key.iter().filter(|(_, stream)| is_match(stream));
         matches.map(|(key, _)| key.clone()).collect()
     }
 
     pub fn list_from_agent(&self, agent: AgentId) -> Vec<StreamKey> {
         let first = StreamKey { agent, recipient: AgentId::MIN, queue: None };
-        let keys = self.sorted_keys.range(first..);
+        let keys = self.by_key.range(first..).map(|(key, _)| key);
         keys.take_while(|key| key.agent == agent).cloned().collect()
     }
 
