@@ -4,6 +4,10 @@ use std::process::ExitCode;
 
 use zoweave::commands::Cli;
 use zoweave::output::{StdoutClosed, escape_text};
+use zoweave_runtime::allocator::Allocator;
+
+#[global_allocator]
+static ALLOCATOR: Allocator = Allocator;
 
 fn main() -> ExitCode {
     // A debug build would survive a task's panic, and its tests would miss the release's abort.

@@ -5,6 +5,7 @@
 //! core, and a caller that only waited would be slower than one without workers.
 
 use std::hash::Hash;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -19,6 +20,7 @@ const MIN_ITEMS_PER_THREAD: usize = 16;
 const WORKER_SUSPENSION: Duration = Duration::from_secs(1);
 
 static SUSPENDED_AT: Mutex<Option<Instant>> = Mutex::new(None);
+static HAS_USED_WORKERS: AtomicBool = AtomicBool::new(false);
 
 /// Applies a pure `function` that takes tens of microseconds to each item, and keeps their order.
 pub fn map<'a, T: Sync, R: Send>(
@@ -88,6 +90,13 @@ pub fn precompute<T: Send + 'static>(items: Vec<T>, function: fn(T)) {
     }
 }
 
+/// Has each worker call `function`, if a batch has used the workers since the previous call.
+pub fn run_on_used_workers(function: fn()) {
+    if HAS_USED_WORKERS.swap(false, Ordering::Relaxed) {
+        rayon::spawn_broadcast(move |_| function());
+    }
+}
+
 /// Counts the threads besides the caller's that `item_count` items are worth.
 fn count_workers(item_count: usize) -> usize {
     if item_count < MIN_PARALLEL_ITEM_COUNT
@@ -95,6 +104,7 @@ fn count_workers(item_count: usize) -> usize {
     {
         return 0;
     }
+    HAS_USED_WORKERS.store(true, Ordering::Relaxed);
     rayon::current_num_threads().min(item_count / MIN_ITEMS_PER_THREAD) - 1
 }
 

@@ -1,7 +1,7 @@
 //! TLS links, the group-commit store and the state machine driver.
 
 pub mod alerts;
-mod allocator;
+pub mod allocator;
 pub mod config;
 pub mod descriptors;
 pub mod dialer;

@@ -25,6 +25,7 @@ use self::handle::Requests;
 pub use self::handle::{Handle, RequestError};
 use self::pause_detector::PauseDetector;
 use self::worker_pool::WorkerPool;
+use crate::allocator::release_small_block_pages;
 use crate::config::CommonConfig;
 use crate::machine::{Input, Machine, Output, Runner, Step};
 use crate::network::{LinkListener, MAX_INVITATION_BUFFER_BYTES, Network};
@@ -41,6 +42,8 @@ pub const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(30);
 pub const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long writes that no output waits for may stay unsynced, so that they share a later sync.
 pub const LAZY_SYNC_DELAY: Duration = Duration::from_secs(1);
+/// Reusing a released page costs a fault.
+const PAGE_RELEASE_INTERVAL: Duration = Duration::from_secs(5);
 /// How long the machine may take to stop. It bounds its own waits to less.
 pub const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the last frames may take to leave after the machine has stopped.
@@ -101,6 +104,7 @@ pub struct Driver<M: Machine> {
     /// When a step runs without any other cause.
     idle_deadline: Instant,
     maintenance_deadline: Instant,
+    page_release_deadline: Instant,
     sync_deadline: Option<Instant>,
     last_commit: CommitNumber,
     /// The commit whose latency is being measured, and when its sync started.
@@ -136,6 +140,7 @@ impl<M: Machine> Driver<M> {
             machine_deadline: None,
             idle_deadline: Instant(0),
             maintenance_deadline: Instant(0),
+            page_release_deadline: Instant(0),
             sync_deadline: None,
             last_commit: 0,
             timed_commit: None,
@@ -292,6 +297,10 @@ impl<M: Machine> Driver<M> {
             self.clock.reload_offset();
             self.update_available_bytes();
             self.network.limit_invitation_buffers(MAX_INVITATION_BUFFER_BYTES);
+        }
+        if now >= self.page_release_deadline {
+            self.page_release_deadline = now + PAGE_RELEASE_INTERVAL;
+            release_small_block_pages();
         }
     }
 

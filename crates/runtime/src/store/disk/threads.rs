@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use super::log_load::LogLoad;
 use super::tasks::{Executor, StoreTask};
-use crate::allocator::release_free_pages;
+use crate::allocator::release_large_block_pages;
 use crate::event_loop;
 
 pub const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -67,7 +67,7 @@ impl Executor for StoreThreads {
                 self.threads.push(spawn_thread("store-task", move || {
                     retry_until_complete(move || task.try_complete());
                     if releases_pages {
-                        release_free_pages();
+                        release_large_block_pages();
                     }
                 })?);
             }
