@@ -41,6 +41,8 @@ pub(crate) struct Consumer {
     cursor: Option<String>,
     is_polling: bool,
     remembered: HashSet<DeliveryKey>,
+    /// The remembered keys that a poll has returned again.
+    reoffered: HashSet<DeliveryKey>,
     /// Answered acknowledgements, to forget once the open poll has returned.
     settled: Vec<DeliveryKey>,
     /// When each unacknowledged handler ends.
@@ -117,6 +119,8 @@ impl Consumer {
                         message,
                         received,
                     });
+                } else {
+                    self.reoffered.insert(received.key());
                 }
             }
         }
@@ -158,6 +162,10 @@ impl Consumer {
     fn forget_settled_keys(&mut self) {
         for key in self.settled.drain(..) {
             self.remembered.swap_remove(&key);
+            // As the libraries do: the offer was stale or a new claim, and only the node knows which.
+            if self.reoffered.swap_remove(&key) {
+                self.cursor = None;
+            }
         }
     }
 }
