@@ -336,10 +336,15 @@ impl SessionLog {
         entry.normalize_claims();
         let mut own = self.read_entry(io, agent).unwrap_or_default();
         own.normalize_claims();
+        // An unexpired claim that only the horizon covers may be a marker from an abandoned report.
+        let is_retained = |claim: &LoggedClaim| {
+            claim.expires_at <= entry.horizon.min(io.clock.steady_time())
+                || entry.claims.binary_search(claim).is_ok()
+        };
         let is_extension = own.version <= entry.version
             && own.mail_fence <= entry.mail_fence
             && own.horizon <= entry.horizon.max(io.clock.steady_time())
-            && own.claims.iter().all(|claim| entry.covers_claim(claim));
+            && own.claims.iter().all(is_retained);
         if is_extension || is_merged {
             entry.claims.retain(|claim| !own.covers_claim(claim));
         } else {

@@ -175,8 +175,8 @@ impl LogCopy {
 
 #[cfg(test)]
 mod tests {
-    use zoweave_protocol::session_log::SessionEntry;
-    use zoweave_protocol::{HubId, Now};
+    use zoweave_protocol::session_log::{LoggedClaim, SessionEntry};
+    use zoweave_protocol::{HubId, Now, Timestamp};
     use zoweave_runtime::Store;
     use zoweave_runtime::random::Generator;
 
@@ -224,6 +224,20 @@ mod tests {
         let entry_count = (0..=u8::MAX).flat_map(|bucket| log.list_summaries(bucket)).count();
         assert_eq!(entry_count, 256 * usize::from(AGENTS_PER_BUCKET));
         Some(request_counts)
+    }
+
+    #[test]
+    fn copy_removes_an_unexpired_claim_that_the_sources_horizon_covers() {
+        let io = &mut Io::new(Now::default(), Store::in_memory(), Generator::Kernel);
+        let mut log = SessionLog::load(&io.store, HubId::MIN, u64::MAX);
+        let expires_at = Timestamp(u64::MAX / 2);
+        let claims = vec![LoggedClaim { expires_at, digest: [1; 16] }];
+        log.extend_entry(io, AgentId::MIN, &SessionEntry { claims, ..SessionEntry::default() });
+
+        let entry = SessionEntry { horizon: expires_at, ..SessionEntry::default() };
+        log.copy_entry(io, AgentId::MIN, entry.clone(), false);
+
+        assert_eq!(log.read_entry(io, AgentId::MIN), Some(entry));
     }
 
     #[test]
