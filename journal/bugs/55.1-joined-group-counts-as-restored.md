@@ -4,7 +4,7 @@ State: open
 
 ## Found by
 
-The simulator's quorum seeds, in about one of 300 with seven or eight hubs. Release 0.3 has it too.
+The simulator's quorum seeds, with seven or eight hubs. Release 0.3 has it too.
 
 ## Symptom
 
@@ -22,5 +22,5 @@ None yet. A group version that was issued over `max_clock_skew` after the restor
 
 ## Tests
 
-`hub_that_joins_after_separate_restores_of_its_cosigners_reports_no_group_restore` in `crates/sim/tests/scripted/former_cosigners.rs` is an expected failure.
+`cosigner_that_was_restored_long_before_it_joined_does_not_count_as_restored` in `crates/sim/tests/scripted/former_cosigners.rs` is an expected failure.
 The checker has no exemption for it.

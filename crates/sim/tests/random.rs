@@ -40,7 +40,7 @@ fn promises_hold_in_each_scenario() {
     }
 }
 
-/// These seeds have up to six hubs. With more, about one in 300 finds the open bug 55.1.
+/// These seeds have up to six hubs. With more, a few in 1,000 find the open bug 55.1.
 #[test]
 fn promises_hold_while_minorities_are_rolled_back() {
     let report = run_sweep(FIRST_QUORUM_SEED..FIRST_QUORUM_SEED + 200, None);

@@ -226,6 +226,10 @@ impl LogModel {
                     disk.stored_counters.remove(&peer);
                     disk.update_hidden_restores(own_group);
                     disk.stored_counters = counters;
+                    // A member that hides its state counts as rolled back.
+                    let rollback =
+                        Rollback { hub: peer, indexes: index..index + 1, backup_index: usize::MAX };
+                    self.groups.entry(home).or_default().rollbacks.push(rollback);
                 }
             }
             LogFact::ViewProposed { home, view } => {

@@ -8,11 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use zoweave_hub::StoredHead;
 use zoweave_protocol::session_log::LoggedClaim;
 use zoweave_protocol::wire::feed::{Position, SessionSummary};
-use zoweave_protocol::{AgentId, Digest, HubId, StateVersion, codec};
+use zoweave_protocol::{AgentId, Digest, HubId, Instant, StateVersion, Timestamp, codec};
 
 use super::log_model::{EntryLossCause, has_majority};
 use super::{Check, Exemption, Model, ensure};
 use crate::history::Record;
+use crate::world::START_TIME;
 use crate::{HubFact, LogChange, LogFact, Observation};
 
 #[derive(Default)]
@@ -20,6 +21,7 @@ pub(super) struct QuorumInvariants {
     groups: BTreeMap<HubId, GroupHistory>,
     /// The claims of each report.
     reports: BTreeMap<(AgentId, StateVersion), Vec<LoggedClaim>>,
+    claim_expiries: BTreeMap<Item, Timestamp>,
     /// The history index at which a hub last received each item from a node.
     report_indexes: BTreeMap<Item, usize>,
 }
@@ -65,7 +67,12 @@ struct ViewHistory {
 impl Check<'_> for QuorumInvariants {
     fn check_record(&mut self, model: &Model, record: &Record) -> Result<(), String> {
         match record.observation {
-            Observation::Log { hub, ref fact } => self.check_fact(model, hub, fact),
+            Observation::Log { hub, ref fact } => self.check_fact(
+                model,
+                hub,
+                fact,
+                START_TIME + record.time.duration_since(Instant(0)),
+            ),
             Observation::Hub { hub, fact: HubFact::EntrySent { agent, ref entry, .. } } => {
                 let is_stored = model.list_groups().any(|group| {
                     let Some(history) = self.groups.get(&group.home) else { return false };
@@ -86,12 +93,23 @@ impl Check<'_> for QuorumInvariants {
 }
 
 impl QuorumInvariants {
-    fn check_fact(&mut self, model: &Model, hub: usize, fact: &LogFact) -> Result<(), String> {
+    fn check_fact(
+        &mut self,
+        model: &Model,
+        hub: usize,
+        fact: &LogFact,
+        now: Timestamp,
+    ) -> Result<(), String> {
         match *fact {
             LogFact::ReportsReceived(ref reports) => {
                 for report in reports {
                     let (agent, entry) = (report.agent, &report.entry);
                     self.reports.insert((agent, entry.version), entry.claims.clone());
+                    let expiries = entry
+                        .claims
+                        .iter()
+                        .map(|claim| (Item::Claim(claim.digest), claim.expires_at));
+                    self.claim_expiries.extend(expiries);
                     let claims = entry.claims.iter().map(|claim| Item::Claim(claim.digest));
                     let items = claims.chain([Item::Version(agent, entry.version)]);
                     self.report_indexes.extend(items.map(|item| (item, model.index)));
@@ -119,7 +137,7 @@ impl QuorumInvariants {
                     self.check_coverage(model, home, (later, log), versions)?;
                 }
             }
-            LogFact::LogStored { ref change, .. } => self.check_change(model, hub, change)?,
+            LogFact::LogStored { ref change, .. } => self.check_change(model, hub, change, now)?,
             _ => {}
         }
         Ok(())
@@ -130,6 +148,7 @@ impl QuorumInvariants {
         model: &Model,
         hub: usize,
         change: &LogChange,
+        now: Timestamp,
     ) -> Result<(), String> {
         let (hub_id, home, position) = (model.get_hub_id(hub), change.home, change.state.position);
         let group = self.groups.entry(home).or_default();
@@ -157,7 +176,7 @@ impl QuorumInvariants {
         for (_, earlier) in group.views.range(..tag) {
             self.check_coverage(model, home, (tag, log), &earlier.confirmed_versions)?;
         }
-        self.check_abandoned_items(model, home, (tag, log))
+        self.check_abandoned_items(model, home, (tag, log), now)
     }
 
     /// Every confirmed report is in the log of every later view.
@@ -190,14 +209,25 @@ impl QuorumInvariants {
         model: &Model,
         home: HubId,
         (number, log): (u64, &Log),
+        now: Timestamp,
     ) -> Result<(), String> {
         let views = &self.groups[&home].views;
-        let Some((&last_number, last @ ViewHistory { initial_log: Some((_, start_index)), .. })) =
-            views.range(..number).rfind(|(_, view)| view.is_started)
+        let Some((
+            &last_number,
+            last @ ViewHistory { initial_log: Some((last_log, start_index)), .. },
+        )) = views.range(..number).rfind(|(_, view)| view.is_started)
         else {
             return Ok(());
         };
-        for item in log.list_items().filter(|item| !last.items.contains(item)) {
+        // A member can still have an expired claim that the others have dropped.
+        let horizon = last_log.entries.values().map(|(head, _)| head.horizon).max();
+        let is_dropped = |item: &Item| {
+            self.claim_expiries
+                .get(item)
+                .is_some_and(|&expiry| Some(expiry) <= horizon.min(Some(now)))
+        };
+        for item in log.list_items().filter(|item| !last.items.contains(item) && !is_dropped(item))
+        {
             ensure!(
                 self.report_indexes.get(&item) > Some(start_index)
                     || !views.range(..last_number).any(|(_, view)| view.items.contains(&item))

@@ -146,34 +146,44 @@ fn group_signs_if_its_restored_home_hub_catches_up_before_two_restored_cosigners
     simulation.check_promises().unwrap();
 }
 
+/// Restores two cosigners, while a hub from outside the group replaces a third.
+fn is_group_restore_reported(was_outsider_restored: bool) -> bool {
+    let mut simulation = Simulation::start(Options { hub_count: 7, ..Options::default() });
+    simulation.run_for(Duration::from_secs(2));
+    let federation = simulation.federation().clone();
+    let group = federation.get_group(simulation.hub_id(0)).unwrap();
+    let (members, outsiders): (Vec<_>, Vec<_>) =
+        (1..7).partition(|&hub| group.contains(simulation.hub_id(hub)));
+    let restore_disk = |simulation: &mut Simulation, hub| {
+        let backup = simulation.take_backup(Host::Hub(hub)).with_restore_mark();
+        simulation.restore_disk(Host::Hub(hub), &backup);
+    };
+    if was_outsider_restored {
+        restore_disk(&mut simulation, outsiders[0]);
+        simulation.start_stopped_hosts();
+    }
+    simulation.run_for(Duration::from_mins(10));
+
+    members[..2].iter().for_each(|&hub| restore_disk(&mut simulation, hub));
+    simulation.filter_frames(FrameAction::Drop, |_, _, frame| matches!(frame, Frame::Group(_)));
+    let (hub, cosigner) = ("hub0".to_owned(), format!("hub{}", members[2]));
+    publish_change(
+        &mut simulation,
+        0,
+        federation.file(),
+        FederationChange::ReplaceCosigner { hub, cosigner, replacement: None },
+    );
+    simulation.start_stopped_hosts();
+    simulation.run_for(Duration::from_secs(5));
+    simulation.clear_frame_filter();
+    simulation.run_for(Duration::from_secs(30));
+    let alerts = simulation.history().list_alerts();
+    alerts.iter().any(|(_, alert)| alert.detail.contains("were restored together"))
+}
+
 #[test]
 #[should_panic(expected = "bug 55.1: ")]
-fn hub_that_joins_after_separate_restores_of_its_cosigners_reports_no_group_restore() {
-    let options = Options { hub_count: 5, node_hubs: vec![0], ..Options::default() };
-    let mut simulation = Simulation::start(options);
-    simulation.run_for(Duration::from_secs(2));
-    let mut file = simulation.federation().file().clone();
-    let entry = simulation.federation().hubs()[4].clone();
-    for _ in 0..2 {
-        file = publish_change(
-            &mut simulation,
-            0,
-            &file,
-            FederationChange::RemoveHubs(vec![entry.name.clone()]),
-        );
-        simulation.run_for(Duration::from_secs(5));
-    }
-    for hub in (1..4).map(Host::Hub) {
-        let backup = simulation.take_backup(hub).with_restore_mark();
-        simulation.restore_host(hub, &backup);
-        simulation.run_for(Duration::from_secs(30));
-    }
-
-    publish_change(&mut simulation, 0, &file, FederationChange::AddHubs(vec![entry.into()]));
-    simulation.run_for(Duration::from_secs(30));
-
-    let alerts = simulation.history().list_alerts();
-    let is_reported =
-        alerts.iter().any(|(_, alert)| alert.detail.contains("were restored together"));
-    assert!(!is_reported, "bug 55.1: the new group counts as restored");
+fn cosigner_that_was_restored_long_before_it_joined_does_not_count_as_restored() {
+    assert!(!is_group_restore_reported(false));
+    assert!(!is_group_restore_reported(true), "bug 55.1: the group counts as restored");
 }
