@@ -90,7 +90,8 @@ fn abandon_report(simulation: &mut Simulation, bob: &Agent, holder: Host) {
     simulation.start_stopped_hosts();
     simulation.run_for(SETTLE_TIME);
     simulation.send_message(bob, bob, "abandoned");
-    simulation.run_for(SETTLE_TIME / 2);
+    // A longer stall of the feeds would cause a failover, after which the node repeats its report.
+    simulation.run_for(Duration::from_millis(100));
     [HOME, holder].into_iter().for_each(|hub| kill_with_frames(simulation, hub));
     limit_frames(simulation, true);
     simulation.run_for(SETTLE_TIME);
