@@ -54,10 +54,50 @@ calls in the right history and the wrong one, and refusing them would break prog
 
 The MCP server still tracks which question the model has seen. It delivers through `read_inbox`, and a cancellation can cross a result, which only that server can know.
 
+## Measurements
+
+All are from a shared machine of 32 cores at a load of 80 to 200, so differences under about 30% are noise. The new build also has other changes since 0.3.
+
+A task's round trip, as the median in ms for 0.3 and for the transcript, in alternation:
+
+| Interface | 100 B | 8 MiB | With a question | With 50 updates |
+|---|---|---|---|---|
+| Rust | 37, 38 | 418, 422 | 105, 96 | 69, 65 |
+| Async Python | 41, 42 | 508, 581 | 106, 86 | 76, 78 |
+| Blocking Python | 50, 38 | 634, 581 | 105, 104 | 592, 554 |
+| TypeScript | 43, 32 | 689, 612 | 131, 95 | 63, 50 |
+| HTTP | 37, 37 | 306, 291 | | |
+| MCP | 46, 44 | 292, 318 | | |
+| A2A | 48, 35 | 841, 902 | | |
+
+200 tasks of 50 tokens a second, with 6 hubs, 6 nodes and 200 worker agents, all pinned to 3 cores that other programs also used:
+
+| Call | Tokens/s per task | Delay p50, ms | Delay p99, ms |
+|---|---|---|---|
+| `send_update` of 0.3 | 29 to 37 | 900 to 1,800 | 1,700 to 3,000 |
+| `write`, async Python | 49 | 68 to 144 | 150 to 388 |
+| `write`, TypeScript | 49 | 81 to 171 | 221 to 555 |
+| `write`, not pinned | 49 | 37 to 58 | 119 to 205 |
+
+**The goal of at most 100 ms is missed.** A merged update costs about 0.65 ms of CPU, because each agent's update has its own confirmation and receipt at the hubs. A
+writer spaces its updates at four times the node's commit time, and at most 50 ms, so a lone stream has a p50 of 30 ms. `send_update` is no faster than before.
+
+`benchmark_streams.py` has one worker agent and no pinning. At 200 tasks of 50 tokens a second, its p99 was 92 to 108 ms for Rust, TypeScript and async Python, and 325 to
+662 ms for blocking Python, whose 200 threads share the GIL. At 250 tokens a second, only blocking Python falls behind: it writes about 15,000 a second.
+
+The task cases of 0.3's conformance suite pass with 0.3's libraries against the new node (141 of 141).
+
 ## Wrong guesses
 
+- The blocking `write` first waited for the event loop on each token, and 200 streams were 3.5 s late. It now waits once per 16 KiB.
+- Reads seemed fit for an ordinary background job. Under load they waited behind the node's other jobs, so theirs is urgent. At a lower load, a comparison showed no gain.
+- The window first held back a task's result too, which then waited for a reader that might never come. Only chunks wait now.
 - A handle seemed to need no buffer. But 0.3 kept a result in memory for a program that awaits it long after the deadline, when the node has deleted the task. An idle handle now fetches its entries at the deadline.
 - A handle of a replaced task first got `task_ended`, where 0.3 gave that task's own reason. The transcript now keeps the end.
+
+## Open
+
+`test_resumed_worker_starts_the_attempt_that_follows_another_worker[rust]` timed out once under load, and passed 56 reruns. The cause is unknown. It now prints the task's details when it fails.
 
 ## The next steps
 

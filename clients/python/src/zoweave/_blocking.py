@@ -30,6 +30,9 @@ from ._types import (
     TaskState,
 )
 
+# The length of the chunks that a task passes to the event loop before a write waits for it.
+_MAX_UNAWAITED_LENGTH = 16 << 10
+
 
 class Task:
     """The requester's or the worker's handle of a task. Iterate over it for the peer's messages."""
@@ -40,6 +43,7 @@ class Task:
         """Tells a worker's handler to return, because the requester or a node ended the task."""
         self._thread = thread
         self._task = task
+        self._unawaited_length = 0
 
     @property
     def allows_restarts(self) -> bool:
@@ -62,6 +66,13 @@ class Task:
         )
 
     def write(self, chunk: str | bytes) -> None:
+        # A round trip to the event loop per token would limit a process to about 4,000 a second.
+        writer = self._task._writer
+        if writer and writer.has_room() and isinstance(chunk, str | bytes):
+            self._unawaited_length += len(chunk) + 1
+            if self._unawaited_length <= _MAX_UNAWAITED_LENGTH:
+                return self._thread.start_function(writer.add_chunk, chunk)
+        self._unawaited_length = 0
         self._thread.run_coroutine(self._task.write(chunk))
 
     def flush(self) -> None:

@@ -112,6 +112,12 @@ class LoopThread:
             raise ClosedError
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop)
 
+    def start_function(self, function: Callable[[*_Ts], None], *arguments: *_Ts) -> None:
+        """Does not wait. The function runs before anything that this thread starts later."""
+        if self._is_stopped.is_set():
+            raise ClosedError
+        self._loop.call_soon_threadsafe(function, *arguments)
+
     def start_application_call(self, coroutine: Coroutine[Any, Any, _T]) -> Future[_T]:
         """The future's callbacks run on another thread than the loop's, so they may block."""
         future = self.start_coroutine(coroutine)

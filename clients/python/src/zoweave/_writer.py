@@ -56,9 +56,17 @@ class ChunkWriter:
             raise TypeError(f"chunk must be str or bytes, not {type(chunk).__name__}")
         if self._error:
             raise self._error
-        if not chunk:
+        self.add_chunk(chunk if isinstance(chunk, str) else bytes(chunk))
+        if self._unsent_length >= _MAX_MERGED_LENGTH:
+            await self.flush()
+
+    def has_room(self) -> bool:
+        """Whether a write would neither wait nor raise an error. Any thread may call it."""
+        return not self._error and self._unsent_length < _MAX_MERGED_LENGTH
+
+    def add_chunk(self, chunk: str | bytes) -> None:
+        if self._error or not chunk:
             return
-        chunk = chunk if isinstance(chunk, str) else bytes(chunk)
         batch = self._queue[-1] if self._queue else None
         if not (
             isinstance(batch, _Batch)
@@ -72,8 +80,6 @@ class ChunkWriter:
         if not self._sending:
             self._active_writers.add(self)
             self._sending = asyncio.create_task(self._send_batches())
-        if self._unsent_length >= _MAX_MERGED_LENGTH:
-            await self.flush()
 
     async def flush(self) -> None:
         """Waits until the earlier chunks are durable. The caller then runs before any later one."""
