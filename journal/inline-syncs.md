@@ -44,3 +44,8 @@ hubs almost never synced inline.
 |---|---|---|
 | Every sync inline, as an upper bound; it also makes batches larger | -17% | -10% |
 | The rules above | -5, -2% | -9, -5% |
+
+The handler's p50 did not change, and its p99 was 93 against 78 ms, and 89 against 97 ms. The gain for hubs on an idle machine was not measured.
+
+With `strace` delaying each sync of a running node by 3 s, the first one blocked the main thread and the later ones the log's thread. The slowest of 60 requests
+for `/healthz` meanwhile took 11 ms.
