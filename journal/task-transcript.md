@@ -97,7 +97,13 @@ The task cases of 0.3's conformance suite pass with 0.3's libraries against the 
 
 ## Open
 
-`test_resumed_worker_starts_the_attempt_that_follows_another_worker[rust]` timed out once under load, and passed 56 reruns. The cause is unknown. It now prints the task's details when it fails.
+**A resumed worker twice did not start the third attempt,** under heavy load, and the cause is unknown. The cases are
+`test_resumed_worker_starts_the_attempt_that_follows_another_worker[rust]` and `test_resumed_worker_skips_the_answer_to_another_attempt[True]`, which passed 56 and 108 reruns.
+The stores of the second show an open task whose request is back in its queue, and no claim by the resumed worker. So either that worker no longer polled, or the node
+did not serve it. Its lease also expired about 7 s earlier than an open poll allows, as if its connection had closed while it was stopped. That test now prints the worker's exit status and the queue's consumers.
+
+**The window is per task, and the inbox's share is not.** A requester that reads many large streams one after the other can deadlock: the unread entries of the others fill
+the share, as 20 streams of 40 MiB did on a disk of 300 MiB. A task with a waiting read needs reserved space.
 
 ## The next steps
 

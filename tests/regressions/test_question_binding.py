@@ -211,7 +211,10 @@ def test_resumed_worker_skips_the_answer_to_another_attempt(cluster, has_second_
         time.sleep(5)
     first.process.send_signal(signal.SIGCONT)
     result = wait_until(answer_question, "the result", 120, False)
-    assert result, node.get_task("alice", task)
+    assert result, (
+        f"exit_status={first.process.poll()} queues={peer.call_api('/v1/inbox/queues')} "
+        f"task={node.get_task('alice', task)}"
+    )
     text = result["payload"]["text"]
     assert_promise(text == "answer to first,answer to second", text)
 
