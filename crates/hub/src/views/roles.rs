@@ -240,7 +240,8 @@ impl Member {
     fn poll_failback(&mut self, context: &Context, witness: &Witness) -> bool {
         self.get_followed_view().is_some_and(|view| Some(view) == self.voter.votes.installed)
             && self.can_be_primary(context)
-            && self.slowness.permits_failback(context)
+            // A group of two has no surveys.
+            && (self.group.cosigners.len() < 2 || self.slowness.permits_failback(context))
             && witness.has_caught_up(self.hub)
             // The group's mail would wait for the dials.
             && (context.links.get_warm_up_deadline())

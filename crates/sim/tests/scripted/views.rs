@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use zoweave_protocol::Frame;
+use zoweave_protocol::federation::FederationChange;
 use zoweave_protocol::mutation::{Rule, assert_rule_is_needed};
 use zoweave_protocol::wire::view::{ViewBody, ViewRequest};
 use zoweave_sim::{FrameAction, Host, Simulation, StopKind};
 
+use crate::federation_changes::publish_change;
 use crate::rollbacks::find_view_hubs;
 use crate::session_log::{
     HOME, deliver_message, find_backup, get_view, has_installed_successor, has_proposed_successor,
@@ -196,6 +198,35 @@ fn home_hub_whose_clock_steps_back_leaves_its_agents_to_the_backup_until_the_cor
     simulation.set_clock_offset(HOME, 0);
     simulation.run_for(30 * SECOND);
     assert_eq!(find_view_hubs(&mut simulation)[0], HOME);
+}
+
+#[test]
+fn home_hub_takes_over_in_a_group_that_shrank_to_two_during_a_failover() {
+    let (mut simulation, _, bob) = start_pair(3);
+    simulation.stop_host(HOME, StopKind::Kill);
+    deliver_message(&mut simulation, &bob, &bob);
+    simulation.filter_frames(FrameAction::Drop, |sender, _, frame| {
+        sender == HOME && matches!(frame, Frame::View(frame) if frame.body == ViewBody::Request(ViewRequest::PreVote))
+    });
+    simulation.start_host(HOME);
+    simulation.run_for(3 * SECOND);
+    let is_hub_0_primary = get_view(&mut simulation).primary == simulation.hub_id(0);
+    let removed_hub = if is_hub_0_primary { "hub2" } else { "hub0" };
+    let file = simulation.federation().file().clone();
+    publish_change(
+        &mut simulation,
+        1,
+        &file,
+        FederationChange::RemoveHubs(vec![removed_hub.into()]),
+    );
+    simulation.run_for(3 * SECOND);
+    let view = get_view(&mut simulation);
+    assert!(view.group_version == 2 && view.primary != simulation.hub_id(1), "{view:?}");
+
+    simulation.clear_frame_filter();
+    simulation.restart_host(HOME, StopKind::Kill);
+    simulation.run_for(10 * SECOND);
+    assert_eq!(get_view(&mut simulation).primary, simulation.hub_id(1));
 }
 
 #[test]
