@@ -254,8 +254,8 @@ impl Views {
             }
             (Some(LinkRole::OutboundHub(_)), ViewBody::FeedReply(reply)) => {
                 member.handle_feed_reply(context, (link, request_id), reply);
-                // Nodes return only the home hub's counter, which an acting primary's reports do not raise.
-                if member.get_followed_view().is_some_and(|view| view.primary != home) {
+                // A rolled-back majority is noticed only if its followers know of their own rollback.
+                if member.get_followed_view().is_some() {
                     self.guard.request_counter();
                 }
             }

@@ -214,6 +214,20 @@ fn rollback_of_an_acting_primary_and_three_idle_followers_is_detected() {
 }
 
 #[test]
+fn rollback_of_the_home_hub_and_three_idle_followers_is_detected() {
+    let (mut simulation, alice, bob) = start_pair(6);
+    let message = store_message(&mut simulation, &alice, &bob);
+    let lagging_hubs = [Host::Hub(0), Host::Hub(5)];
+    let holders = list_other_hubs(&lagging_hubs);
+    assert!(is_rollback_of_all_holders_detected(
+        (simulation, &bob, message),
+        &holders,
+        &lagging_hubs,
+        |_| {}
+    ));
+}
+
+#[test]
 fn recovered_node_imports_no_unconfirmed_report() {
     assert_rule_is_needed(Rule::VerdictAwaitsConfirmation, || {
         let (mut simulation, alice, bob) = start_pair(6);
