@@ -43,6 +43,18 @@ def test_reader_resumes_at_any_index_after_crashes(
         assert reader.records["entry"] == expected[first_index:]
 
 
+@pytest.mark.parametrize(
+    "start_driver", ["python_async", "python_blocking", "typescript"], indirect=True
+)
+def test_invalid_index_fails_no_other_task(alice: Driver, bob_node: Node) -> None:
+    alice.start_task(bob_node.create_agent("bob"), "job")
+    task = accept_task(bob_node)
+    error = alice.run_command("read_transcript", task_id=task.id, index=-1)
+    assert error == {"code": "invalid_request"}
+    task.send_update("done", "completed")
+    assert alice.take_result() == [["completed", "done"]]
+
+
 def test_stream_is_whole_across_crashes_of_both_nodes(
     bob: Driver, alice_node: Node, bob_node: Node, start_driver: Callable[..., Driver]
 ) -> None:
@@ -149,6 +161,23 @@ def test_result_does_not_wait_for_the_reader_of_the_last_chunk(
     bob.start_server()
     task = open_task(alice_node, bob.address, "overflow", use_transcript=True)
     assert (task.wait_for_result(), task.get_details()["entry_count"]) == ("done", 17 + 2)
+
+
+def test_chunk_of_any_size_is_split_between_characters(bob: Driver, alice_node: Node) -> None:
+    bob.start_server()
+    task = open_task(alice_node, bob.address, "unicode", use_transcript=True)
+    texts: list[str] = []
+    page: Any = {}
+    while "end" not in page:
+        page = alice_node.call_api(
+            "GET", f"/v1/agents/alice/tasks/{task.id}/transcript?index={len(texts)}&wait_ms=5000"
+        )
+        texts += [entry["payload"].get("text", "") for entry in page["entries"]]
+        cursor = {"agent": "alice", "task": task.id, "index": len(texts)}
+        alice_node.call_api("POST", "/v1/transcripts/acknowledge", {"items": [cursor]})
+    assert page["end"]["state"] == "completed"
+    is_whole = "".join(texts) == "a" + "😀" * (5 << 20) + "done"
+    assert is_whole, [len(text) for text in texts]
 
 
 def test_waiting_for_the_result_does_not_stop_the_writer(alice: Driver, bob: Driver) -> None:

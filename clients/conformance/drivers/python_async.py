@@ -168,6 +168,9 @@ async def handle_task(
                 await asyncio.sleep(start + index / rate - time.time())
                 await task.write(f"{start + index / rate},")
             return "done"
+        case "unicode":
+            await task.write("a" + "😀" * (5 << 20))
+            return "done"
         case "flood" | "overflow":
             for index in range(40 if request.payload == "flood" else 17):
                 await task.write("x" * (1 << 20))

@@ -164,6 +164,9 @@ def handle_task(agent: zoweave.Agent, request: zoweave.Message, task: zoweave.Ta
                 time.sleep(max(start + index / rate - time.time(), 0))
                 task.write(f"{start + index / rate},")
             return "done"
+        case "unicode":
+            task.write("a" + "😀" * (5 << 20))
+            return "done"
         case "flood" | "overflow":
             for index in range(40 if request.payload == "flood" else 17):
                 task.write("x" * (1 << 20))

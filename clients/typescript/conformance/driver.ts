@@ -216,6 +216,11 @@ async function handleTask(request: Message, task: Task): Promise<unknown> {
         if (index === 249) await Promise.all([task.sendUpdate("|"), resumed]);
       }
       return "done";
+    case "unicode":
+      await task.write("a\ud83d");
+      await task.flush();
+      await task.write("\ude00" + "😀".repeat((5 << 20) - 1));
+      return "done";
     case "flood":
     case "overflow":
       for (let index = 0; index < (request.payload === "flood" ? 40 : 17); index++) {

@@ -132,6 +132,10 @@ export class Agent {
    * from `index` on. It also yields the open question or the result if that precedes them.
    */
   async resumeTask(taskId: string, { index, requestSendId }: ResumeOptions = {}): Promise<Task> {
+    // The node would refuse the whole poll that the read shares with other tasks.
+    if (!Number.isSafeInteger(index ?? 0) || (index ?? 0) < 0) {
+      throw new ApiError("invalid_request", `index = ${index} is not an unsigned safe integer`);
+    }
     const details = await this.#sender.takeOverTask(taskId.trim().toLowerCase(), requestSendId);
     return Task.fromDetails(this.#sender, details, index);
   }

@@ -2,7 +2,7 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 
-/** The length up to which chunks are merged. A write waits while this much is unsent. */
+/** Chunks are merged up to this length, and split at it. A write waits while this much is unsent. */
 const MAX_MERGED_LENGTH = 1 << 20;
 /** The length of the updates that the peer may have left unread. Each counts as at least the minimum. */
 const WINDOW_LENGTH = 16 << 20;
@@ -20,6 +20,7 @@ export class ChunkWriter {
   /** A function starts a call that must follow the batches before it. */
   readonly #queue: (Batch | (() => void))[] = [];
   #unsentLength = 0;
+  #highSurrogate = "";
   #error?: Error;
   #sending?: Promise<void>;
   #nextSendTime = 0;
@@ -41,20 +42,15 @@ export class ChunkWriter {
       throw new TypeError(`chunk must be a string or a Uint8Array, not of type ${typeof chunk}`);
     }
     if (this.#error) throw this.#error;
-    if (chunk.length === 0) return;
-    let batch = this.#queue.at(-1);
-    if (
-      typeof batch !== "object" ||
-      typeof batch.chunks[0] !== typeof chunk ||
-      batch.length + chunk.length > MAX_MERGED_LENGTH
-    ) {
-      this.#queue.push((batch = { chunks: [], length: 0 }));
+    for (let start = 0; start < chunk.length; start += MAX_MERGED_LENGTH) {
+      const end = start + MAX_MERGED_LENGTH;
+      if (typeof chunk === "string") this.#appendText(chunk.slice(start, end));
+      else {
+        this.#releaseSurrogate();
+        // The caller may reuse its buffer.
+        this.#appendChunk(Buffer.from(chunk.subarray(start, end)));
+      }
     }
-    // The caller may reuse its buffer.
-    batch.chunks.push(typeof chunk === "string" ? chunk : Buffer.from(chunk));
-    batch.length += chunk.length;
-    this.#unsentLength += chunk.length;
-    this.#sending ??= this.#sendBatches();
     if (this.#unsentLength >= MAX_MERGED_LENGTH) await this.runInOrder(() => Promise.resolve());
   }
 
@@ -67,9 +63,40 @@ export class ChunkWriter {
 
   /** As `runInOrder`, however much the peer has left unread. */
   runNow<T>(call: () => Promise<T>): Promise<T> {
+    this.#releaseSurrogate();
     this.#urgentCount++;
     this.#stopWaiting?.();
     return this.runInOrder(call).finally(() => this.#urgentCount--);
+  }
+
+  /** An update must be valid Unicode, so the first half of a surrogate pair waits for the second. */
+  #appendText(chunk: string): void {
+    const text = this.#highSurrogate + chunk;
+    const end = /[\ud800-\udbff]/.test(text.slice(-1)) ? text.length - 1 : text.length;
+    this.#highSurrogate = text.slice(end);
+    this.#appendChunk(text.slice(0, end));
+  }
+
+  /** No second half follows, so the update fails like any other with invalid Unicode. */
+  #releaseSurrogate(): void {
+    this.#appendChunk(this.#highSurrogate);
+    this.#highSurrogate = "";
+  }
+
+  #appendChunk(chunk: string | Uint8Array): void {
+    if (chunk.length === 0) return;
+    let batch = this.#queue.at(-1);
+    if (
+      typeof batch !== "object" ||
+      typeof batch.chunks[0] !== typeof chunk ||
+      batch.length + chunk.length > MAX_MERGED_LENGTH
+    ) {
+      this.#queue.push((batch = { chunks: [], length: 0 }));
+    }
+    batch.chunks.push(chunk);
+    batch.length += chunk.length;
+    this.#unsentLength += chunk.length;
+    this.#sending ??= this.#sendBatches();
   }
 
   async #sendBatches(): Promise<void> {

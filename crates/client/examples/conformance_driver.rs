@@ -344,6 +344,10 @@ async fn handle_task(
             }
             Ok("done".into())
         }
+        "unicode" => {
+            task.write(format!("a{}", "😀".repeat(5 << 20))).await?;
+            Ok("done".into())
+        }
         name @ ("flood" | "overflow") => {
             for index in 0..if name == "flood" { 40 } else { 17 } {
                 task.write("x".repeat(1 << 20)).await?;

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use crate::types::*;
 use crate::{Error, Result, Task, lock_mutex};
 
-/// The size up to which chunks are merged. A write waits while this much is unsent.
+/// Chunks are merged up to this size, and split at it. A write waits while this much is unsent.
 const MAX_MERGED_BYTES: usize = 1 << 20;
 /// The size of the updates that the peer may have left unread. Each counts as at least the minimum.
 const WINDOW_BYTES: usize = 16 << 20;
@@ -59,15 +59,24 @@ impl ChunkWriter {
         }
         let state = &mut *lock_mutex(&self.state);
         state.error.clone().map_or(Ok(()), Err)?;
-        match state.queue.back_mut() {
-            _ if chunk.bytes.is_empty() => return Ok(false),
-            Some(Item::Batch(format, bytes))
-                if *format == chunk.format
-                    && bytes.len() + chunk.bytes.len() <= MAX_MERGED_BYTES =>
-            {
-                bytes.extend_from_slice(&chunk.bytes);
+        if chunk.bytes.is_empty() {
+            return Ok(false);
+        }
+        let text = chunk.as_text().filter(|_| chunk.format == PayloadFormat::Text);
+        let mut start = 0;
+        while start < chunk.bytes.len() {
+            let max_end = chunk.bytes.len().min(start + MAX_MERGED_BYTES);
+            let end = text.map_or(max_end, |text| text.floor_char_boundary(max_end));
+            let part = &chunk.bytes[start..end];
+            match state.queue.back_mut() {
+                Some(Item::Batch(format, bytes))
+                    if *format == chunk.format && bytes.len() + part.len() <= MAX_MERGED_BYTES =>
+                {
+                    bytes.extend_from_slice(part);
+                }
+                _ => state.queue.push_back(Item::Batch(chunk.format, part.to_vec())),
             }
-            _ => state.queue.push_back(Item::Batch(chunk.format, chunk.bytes.to_vec())),
+            start = end;
         }
         state.unsent_bytes += chunk.bytes.len();
         if !std::mem::replace(&mut state.is_sending, true) {

@@ -126,6 +126,9 @@ class AsyncAgent:
         The handle yields the updates from index on, by default the unread ones. It also yields the
         open question or the result if that precedes them.
         """
+        # The node would refuse the whole poll that the read shares with other tasks.
+        if index is not None and not (type(index) is int and 0 <= index < 1 << 64):
+            raise ApiError("invalid_request", f"{index = } is not an unsigned 64-bit integer")
         details = await self._sender.take_over_task(task_id.strip().lower(), request_send_id)
         return AsyncTask._from_details(self._sender, details, index)
 

@@ -10,7 +10,8 @@ from typing import Any
 
 from ._errors import ClosedError
 
-# The length up to which chunks are merged. A write waits while this much is unsent.
+# The length up to which chunks are merged, and at which they are split.
+# A write waits while this much is unsent.
 _MAX_MERGED_LENGTH = 1 << 20
 # The length of the updates that the peer may have left unread. Each counts as at least the minimum.
 _WINDOW_LENGTH = 16 << 20
@@ -67,16 +68,8 @@ class ChunkWriter:
     def add_chunk(self, chunk: str | bytes) -> None:
         if self._error or not chunk:
             return
-        batch = self._queue[-1] if self._queue else None
-        if not (
-            isinstance(batch, _Batch)
-            and isinstance(chunk, type(batch.empty))
-            and batch.length + len(chunk) <= _MAX_MERGED_LENGTH
-        ):
-            self._queue.append(batch := _Batch("" if isinstance(chunk, str) else b""))
-        batch.chunks.append(chunk)
-        batch.length += len(chunk)
-        self._unsent_length += len(chunk)
+        for start in range(0, len(chunk), _MAX_MERGED_LENGTH):
+            self._append_chunk(chunk[start : start + _MAX_MERGED_LENGTH])
         if not self._sending:
             self._active_writers.add(self)
             self._sending = asyncio.create_task(self._send_batches())
@@ -99,6 +92,18 @@ class ChunkWriter:
             await self.flush()
         finally:
             self._urgent_count -= 1
+
+    def _append_chunk(self, chunk: str | bytes) -> None:
+        batch = self._queue[-1] if self._queue else None
+        if not (
+            isinstance(batch, _Batch)
+            and isinstance(chunk, type(batch.empty))
+            and batch.length + len(chunk) <= _MAX_MERGED_LENGTH
+        ):
+            self._queue.append(batch := _Batch("" if isinstance(chunk, str) else b""))
+        batch.chunks.append(chunk)
+        batch.length += len(chunk)
+        self._unsent_length += len(chunk)
 
     async def _send_batches(self) -> None:
         try:
