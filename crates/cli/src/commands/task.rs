@@ -9,7 +9,7 @@ use zoweave_client::types::{
     ErrorCode, MessageId, Name, OpenTaskRequest, SendId, TaskId, TaskInfo, TaskState,
     UpdateTaskRequest,
 };
-use zoweave_client::{Agent, Client, Task, generate_name, to_milliseconds};
+use zoweave_client::{Agent, Client, Error, Task, generate_name, to_milliseconds};
 use zoweave_runtime::process::listen_for_stop_signal;
 
 use super::payload::{PayloadArguments, print_message};
@@ -206,7 +206,13 @@ async fn follow_task(
             let message = match task.receive_update().await {
                 Err(error) if error.code() == Some(ErrorCode::NotFound) => {
                     eprintln!("{error}.");
-                    task.receive_update().await?
+                    continue;
+                }
+                Err(Error::TaskRestarted) => {
+                    eprintln!(
+                        "The worker has restarted the task, and may repeat the output above."
+                    );
+                    continue;
                 }
                 result => result?,
             };

@@ -10,7 +10,8 @@ use super::TaskKey;
 use crate::table_ids;
 
 /// The first attempt and the consumer of each run of a redelivered task's handler. A consumer that is
-/// offered its request again skips it, so its run continues unless another consumer's came between.
+/// offered its request again skips it, so its run continues unless another consumer's came between, or
+/// it passes the later attempt.
 /// The row outlasts the request's acknowledgement.
 const ATTEMPTS: Table<TaskKey, BTreeMap<u32, Name>> = Table::new(table_ids::TASK_ATTEMPTS);
 /// Has a row while a second consumer has not acknowledged the request. The value is whether a
@@ -34,11 +35,26 @@ pub fn has_offered_answer(store: &Store, key: TaskKey) -> bool {
 pub fn record_attempt(store: &mut Store, key: TaskKey, attempt: u32, consumer: &Name) {
     let mut consumers = store.get(&ATTEMPTS, &key).unwrap_or_default();
     if consumers.values().next_back() != Some(consumer) {
+        // A former worker may have reported an attempt that it was never offered.
+        consumers.retain(|first_attempt, _| *first_attempt < attempt);
         consumers.insert(attempt, consumer.clone());
         store.put(&ATTEMPTS, &key, &consumers);
     }
-    if consumers.len() > 1 {
+    if consumers.values().any(|other| other != consumer) {
         store.put(&UNATTRIBUTED_FAILURES, &key, &false);
+    }
+}
+
+/// Starts a run if `attempt` is later than the present run's. A process that has restarted under its
+/// consumer's name differs from one that continues only by this value.
+pub(super) fn record_reported_attempt(store: &mut Store, key: TaskKey, attempt: Option<u32>) {
+    if let Some(attempt) = attempt.filter(|attempt| *attempt > 1)
+        && let Some(mut consumers) = store.get(&ATTEMPTS, &key)
+        && let Some((&first_attempt, consumer)) = consumers.last_key_value()
+        && attempt > first_attempt
+    {
+        consumers.insert(attempt, consumer.clone());
+        store.put(&ATTEMPTS, &key, &consumers);
     }
 }
 
@@ -49,8 +65,10 @@ pub(super) fn get_current_attempt(store: &Store, key: TaskKey) -> u32 {
 
 /// Returns how often the task has returned to `consumer` from another one.
 pub fn count_restarts(store: &Store, key: TaskKey, consumer: &Name) -> u32 {
-    let consumers = store.get(&ATTEMPTS, &key).unwrap_or_default();
-    consumers.values().filter(|other| *other == consumer).skip(1).count() as u32
+    let mut consumers =
+        Vec::from_iter(store.get(&ATTEMPTS, &key).unwrap_or_default().into_values());
+    consumers.dedup();
+    consumers.iter().filter(|other| *other == consumer).skip(1).count() as u32
 }
 
 pub fn has_refused_failure(store: &Store, key: TaskKey) -> bool {

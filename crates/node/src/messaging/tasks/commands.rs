@@ -13,7 +13,7 @@ use zoweave_protocol::{FailureReason, Instant, Name, TaskId, TaskState};
 use zoweave_runtime::RequestId;
 use zoweave_runtime::scheduling::Waiters;
 
-use super::attempts::{check_attempt, check_failure_origin};
+use super::attempts::{check_attempt, check_failure_origin, record_reported_attempt};
 use super::confirmations::{check_confirmable, hold_reply, release_replies, require_confirmation};
 use super::readers::{Readers, find_cursor_task};
 use super::submissions::apply_submissions;
@@ -279,6 +279,9 @@ pub(super) fn update_task(
 ) -> Result<TaskChange, ApiError> {
     let (key, task) = find_task(services, &agent_name, id)?;
     let (agent, state) = (key.0, request.state);
+    if !has_other_request(services.store(), key, request.request_send_id) {
+        record_reported_attempt(services.store_mut(), key, request.attempt);
+    }
     let mut transcript = Transcript::load_for_role(services.store(), key, task.role);
     let part = build_update_part(id, &request, task.role, &transcript)?;
     let reply_to = match (request.reply_to, request.read_range) {

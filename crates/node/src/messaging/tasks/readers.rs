@@ -16,7 +16,7 @@ use zoweave_protocol::{Instant, Name};
 use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::{RequestId, Timers};
 
-use super::attempts::check_attempt;
+use super::attempts::{check_attempt, record_reported_attempt};
 use super::commands::find_task_by_request;
 use super::confirmations::hold_reply;
 use super::{MAX_OPEN_TASK_COUNT, Task, TaskKey, Transcript};
@@ -265,5 +265,6 @@ pub(super) fn find_cursor_task(
     let (key, task) =
         find_task_by_request(services, &cursor.agent, cursor.task, cursor.request_send_id)?;
     check_attempt(services.store(), key, cursor.attempt)?;
+    record_reported_attempt(services.store_mut(), key, cursor.attempt);
     Ok((key, task))
 }
