@@ -72,6 +72,10 @@ impl Pins {
         self.table.get_pin(&context.io.store, agent).map(|pin| Peer::from(&pin.state))
     }
 
+    pub fn is_retired(&mut self, context: &Context, agent: AgentId) -> bool {
+        self.table.get_pin(&context.io.store, agent).is_some_and(|pin| pin.state.is_retired())
+    }
+
     pub fn is_duplicitous(&self, agent: AgentId) -> bool {
         self.table.is_duplicitous(agent)
     }

@@ -326,6 +326,12 @@ impl PageBuilder<'_, '_, '_> {
             SenderStatus::Rejected(_) if !is_unfinished || message.is_reported() => {
                 Err(Obstacle::Lost)
             }
+            // A retirement revokes the key, and no new copy follows it.
+            SenderStatus::Rejected(_)
+                if self.services.pins.is_retired(self.services.context, key.sender) =>
+            {
+                Err(Obstacle::Lost)
+            }
             // A sender seals its messages again in order, so it has skipped this one.
             SenderStatus::Rejected(_)
                 if sender_sequence_number < self.transcript.header.peer_sequence_number =>
