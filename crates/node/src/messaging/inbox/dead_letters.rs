@@ -21,7 +21,7 @@ use zoweave_runtime::store::Account;
 use super::backlog::{Backlog, build_finished_account, build_unverified_account};
 use super::dispatch::build_received_message;
 use super::sender_checks::{SenderStatus, check_sender};
-use super::superseded_copies::list_superseded_copies;
+use super::superseded_copies::{SupersededCopies, list_superseded_copies};
 use super::tables::{
     DEAD_LETTER_EXPIRY, DEAD_LETTERS, DeadLetterKey, InboxKey, InboxMessage, REPORTED_CLAIMS,
     State, StoredBody, StoredDeadLetter, UNCHECKED_RETRIES, UNFINISHED, delete_body, read_body,
@@ -181,6 +181,7 @@ pub(super) fn withdraw_dead_letter(store: &mut Store, key: InboxKey, message: &I
 /// A task's result or question stays readable through its task.
 pub(super) fn delete_dead_letters(
     backlog: &mut Backlog,
+    superseded_copies: &mut SupersededCopies,
     services: &mut Services,
     keys: Vec<DeliveryKey>,
 ) -> BatchResults<DeliveryKey> {
@@ -189,6 +190,11 @@ pub(super) fn delete_dead_letters(
         remove_dead_letter(services.store_mut(), key, &dead_letter);
         if !is_body_shared(services.store(), key.0, &dead_letter.message) {
             backlog.task_results.release_body(services, key.0, dead_letter.message);
+        } else {
+            // The sender's later mail may wait at the hub for this space.
+            let (store, body_number) = (services.store_mut(), dead_letter.message.body_number);
+            superseded_copies.delete_by_body(store, key.0, body_number);
+            backlog.delete_stranded_body(store, key.0, body_number);
         }
         Ok(delivery_key)
     };

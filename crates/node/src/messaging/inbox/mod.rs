@@ -175,7 +175,8 @@ impl Inbox {
                 dead_letters::retry_dead_letters(backlog, services, keys, true).into()
             }
             InboxCommand::DeleteDeadLetters(keys) => {
-                dead_letters::delete_dead_letters(backlog, services, keys).into()
+                let copies = &mut self.superseded_copies;
+                dead_letters::delete_dead_letters(backlog, copies, services, keys).into()
             }
         };
         services.context.io.reply(request, reply);

@@ -117,6 +117,15 @@ impl SupersededCopies {
         }
     }
 
+    /// Deletes the copy of `key` with `body_number`, if there is one.
+    pub fn delete_by_body(&mut self, store: &mut Store, key: InboxKey, body_number: u64) {
+        for (key, message) in list_superseded_copies(store, key) {
+            if message.body_number == body_number {
+                self.delete_copy(store, key, &message);
+            }
+        }
+    }
+
     pub fn prune_expired(&mut self, backlog: &mut Backlog, services: &mut Services) {
         for key in self.expiry.pop_due_by_run_time(services.context.io) {
             let Some(message) = services.store().get(&SUPERSEDED_COPIES, &key) else { continue };

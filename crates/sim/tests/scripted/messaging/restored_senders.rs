@@ -140,7 +140,7 @@ fn unverified_dead_letter_is_never_retried() {
 }
 
 #[test]
-fn dead_letter_is_reported_once_and_its_body_is_deleted_last() {
+fn dead_letter_is_reported_once_and_deleted_with_its_body() {
     for holder in HOLDERS {
         let (mut simulation, ..) = lose_messages(holder, 3);
         simulation.start_stopped_hosts();
@@ -155,7 +155,7 @@ fn dead_letter_is_reported_once_and_its_body_is_deleted_last() {
         simulation.run_for(REPORT_TIME);
         assert_eq!(
             (list_queues(&mut simulation), count_stored_bodies(&mut simulation)),
-            (vec![], 3)
+            (vec![], 2)
         );
 
         simulation.run_for(simulation.settings().message_ttl + Duration::from_mins(1));
@@ -194,7 +194,8 @@ fn mail_whose_notice_has_expired_becomes_a_dead_letter_at_a_first_contact() {
 
 #[test]
 fn late_copy_withdraws_its_dead_letter_and_is_delivered() {
-    for holder in HOLDERS {
+    for (holder, deleted_count) in HOLDERS.into_iter().flat_map(|holder| [(holder, 0), (holder, 2)])
+    {
         let (mut simulation, alice, bob) = start_holding(holder);
         let messages = send_numbered(&mut simulation, &alice, &bob, 3);
         simulation.run_for(4 * SETTLE_TIME);
@@ -206,6 +207,11 @@ fn late_copy_withdraws_its_dead_letter_and_is_delivered() {
         simulation.run_for(Duration::from_secs(3));
         resume_recipient(&mut simulation);
         assert_eq!(list_unverified_payloads(&mut simulation), ["0", "1", "2", "lost"]);
+        let keys = (list_dead_letters(&mut simulation, 1).into_iter())
+            .filter(|letter| letter.message.payload.as_text() != Some("lost"))
+            .map(|letter| letter.message.key());
+        simulation
+            .submit_command(1, InboxCommand::DeleteDeadLetters(keys.take(deleted_count).collect()));
 
         simulation.clear_frame_filter();
         simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);

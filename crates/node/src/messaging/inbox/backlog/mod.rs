@@ -38,7 +38,7 @@ use super::resealing_timers::ResealingTimers;
 use super::sender_checks::PendingChecks;
 use super::tables::{
     ABANDONED_BELOW, AcceptedCopy, BODIES, InboxKey, InboxMessage, Lease, State, StoredBody,
-    UNFINISHED,
+    UNFINISHED, delete_body,
 };
 use super::task_results::TaskResults;
 use super::unused_queues::UnusedQueues;
@@ -194,6 +194,25 @@ impl Backlog {
         if message.state != (State::Stranded { is_reported }) {
             self.set_state(services.store_mut(), key, message, State::Stranded { is_reported });
         }
+    }
+
+    /// Deletes the body of a stranded message if any later copy replaces it. The row stays for that copy.
+    pub fn delete_stranded_body(&mut self, store: &mut Store, key: InboxKey, body_number: u64) {
+        let Some(mut message) = self.get_unfinished(store, key).filter(|message| {
+            message.body_number == body_number
+                && message.is_reported()
+                && message.position.is_none()
+                && message.task_context.is_none()
+        }) else {
+            return;
+        };
+        delete_body(store, &message);
+        self.remove_from_indexes(store, key, &mut message);
+        let copy = AcceptedCopy { size_bytes: 0, ..message.copy.clone() };
+        self.replace_copy(key, &mut message, copy);
+        message.state = State::Stranded { is_reported: true };
+        self.add_to_indexes(key, &message);
+        store.put(&UNFINISHED, &key, &message);
     }
 
     /// Turns the row of a dead letter into one for [`Self::add_retry`], at the end of its queue.
