@@ -30,7 +30,7 @@ A copy that arrives after a known emergency rotation is not kept. A message that
 
 The first design moved an inbox row into the dead letters, and treated a later copy as the first one. That loses `release_count` and `failed_attempt_count`.
 A new claim would then log no `ClaimedAgain` marker, and an older backup would offer the message a second time. So the row stays, in a state that its queue does not count, and the dead
-letter shares its body. Deleting the dead letter therefore frees the body only at the message's expiry.
+letter shares its body. Deleting the dead letter first freed the body only at the message's expiry, which blocked later mail ([58.4](bugs/58.4-deleted-dead-letters-keep-space.md)).
 
 A copy from a mailbox gets no such row, so that a revoked key influences no link, expiry or deduplication record. It has its own table, by recipient, sender,
 id and the hash of its body, where an endorsement can look it up.

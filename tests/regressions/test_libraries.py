@@ -1,5 +1,6 @@
 """What the client libraries still get wrong. clients/conformance has their other tests."""
 
+import asyncio
 import subprocess
 import sys
 import time
@@ -10,6 +11,7 @@ import pytest
 
 import zoweave
 from harness.checks import assert_promise, wait_until
+from harness.volume import Volume
 
 # More than the libraries of version 0.3 could leave unread.
 UPDATE_COUNT = 4100
@@ -94,3 +96,55 @@ def test_handle_is_readable_after_the_node_has_deleted_its_task(node):
         node.kill()
         assert [update.task_state for update in task] == [None, "completed"]
         node.start()
+
+
+@pytest.mark.known_bug("58.5")
+def test_tasks_can_be_read_one_at_a_time(cluster, node):
+    peer = cluster.start_node("peer", cluster.hubs[1])
+    Volume(node, 300)
+    worker = peer.start_driver("bob")
+    worker.start_server(concurrency=12)
+    update_counts = []
+
+    async def read_tasks():
+        async with zoweave.AsyncClient(*get_credentials(node)) as client:
+            agent = await client.open_agent("alice")
+            for task in [await agent.open_task(worker.address, "flood") for _ in range(12)]:
+                update_counts.append(sum([1 async for _ in task]))
+
+    with suppress(TimeoutError):
+        asyncio.run(asyncio.wait_for(read_tasks(), 60))
+    assert_promise(update_counts == [42] * 12, update_counts)
+
+
+def read_task_of_retired_worker(node):
+    """Return the first page after the retirement, or None if the read still waits after 20 s."""
+    peer = node.cluster.start_node("peer", node.cluster.hubs[1])
+    address = peer.create_agent("bob")["address"]
+    node.create_agent("alice")
+    task = node.open_task("alice", address, "job", use_transcript=True)
+    assert peer.poll_inbox(wait_ms=30_000)["messages"]
+    peer.update_task("bob", task, "output")
+    peer.update_task("bob", task, "done", state="completed")
+    assert node.get_task("alice", task, 30_000)["state"] == "completed"
+    request = {"types": ["pin_advanced"], "cursor": node.call_api("/v1/events", {})["cursor"]}
+    peer.run_command("agent", "retire", "bob", "--yes")
+    tip = peer.get_agent("bob")["tip"]
+
+    def list_pinned_tips():
+        return [event["tip"] for event in node.call_api("/v1/events", request)["events"]]
+
+    wait_until(lambda: tip in list_pinned_tips(), "the requester's node knows of the retirement")
+    page = node.call_api(f"/v1/agents/alice/tasks/{task['id']}/transcript?wait_ms=20000")
+    return page if "end" in page else None
+
+
+def test_reader_awaits_no_copy_of_a_retired_worker(node):
+    page = read_task_of_retired_worker(node)
+    assert_promise(page and page.get("lost_count", 0) + len(page["entries"]) == 2, page)
+
+
+@pytest.mark.known_bug("58.7")
+def test_output_of_a_retired_worker_stays_readable(node):
+    page = read_task_of_retired_worker(node)
+    assert_promise(page and len(page["entries"]) == 2, page)

@@ -1,10 +1,12 @@
 """Mail that a hub or its recipient holds does not vanish when its sender is restored."""
 
 import json
+import time
 
 import pytest
 
-from harness.checks import wait_until
+from harness.checks import assert_promise, wait_until
+from harness.volume import Volume
 
 MESSAGE_COUNT = 300
 
@@ -79,3 +81,44 @@ def test_lost_mail_becomes_unverified_dead_letters(cluster, holder, has_backup):
     assert recipient.receive_texts(wait_ms=1000) == delivered_texts
     recipient.run_command("message", "dead-letters", "delete", "--all")
     assert list_dead_letters(recipient) == []
+
+
+def test_deleting_unverified_dead_letters_admits_later_mail(cluster):
+    sender, recipient, address = start_pair(cluster, "mailbox")
+    backup, message_count = sender.create_backup(), 40
+    for _ in range(message_count):
+        sender.send_message("alice", address, "x" * (1 << 20))
+    time.sleep(5)
+    sender.restore_backup(backup)
+    sender.start()
+    wait_until(lambda: sender.get_agent("alice").get("fence"), "alice has recovered")
+    sender.wait_for_state("alice", "attached")
+    Volume(recipient, 100)
+    sender.send_message("alice", address, "y" * (1 << 20))
+    deleted_ids, texts = set(), []
+
+    def delete_and_receive():
+        for letter in list_dead_letters(recipient):
+            key = {field: letter["message"][field] for field in ("agent", "sender", "id")}
+            recipient.call_api("/v1/inbox/dead-letters/delete", {"items": [key]})
+            deleted_ids.add(key["id"])
+        texts.extend(text[0] for text in recipient.receive_texts(wait_ms=1000))
+        return texts and len(deleted_ids) == message_count
+
+    wait_until(delete_and_receive, "the later message", 120, False)
+    assert_promise((texts, len(deleted_ids)) == (["y"], message_count), (texts, len(deleted_ids)))
+
+
+@pytest.mark.known_bug("58.8")
+def test_lost_mail_is_kept_after_an_emergency_rotation(cluster):
+    sender, recipient, address = start_pair(cluster, "mailbox")
+    backup = sender.create_backup()
+    send_texts(sender, address, ["order"])
+    sender.restore_backup(backup)
+    sender.start()
+    wait_until(lambda: sender.get_agent("alice").get("fence"), "alice has recovered")
+    sender.wait_for_state("alice", "attached")
+    sender.run_command("agent", "rotate", "alice", "--emergency", "--keep-secret")
+    recipient.start()
+    wait_until(lambda: list_dead_letters(recipient), "a dead letter exists", 30, False)
+    assert_promise(list_dead_letters(recipient), "the message has no dead letter")
