@@ -64,6 +64,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [acting-primaries](acting-primaries.md) | A cosigner as the primary |
 | [node-failover](node-failover.md) | How a node follows its group's primary |
 | [view-change-time](view-change-time.md) | How long a failover takes |
+| [slow-hubs](slow-hubs.md) | A failover in 0.4 s, replacing a slow primary, and draining a hub |
 | [unnoticed-restore](unnoticed-restore.md) | Links and logins after a view change |
 | [log-copy](log-copy.md) | Copying a large session log |
 | [one-backup](one-backup.md) | One backup, or the first of two |

@@ -81,3 +81,19 @@ def test_failover_is_reported_by_the_node_and_the_acting_primary(
     home.start()
     assert "primary oslo" in run_zoweave("hub", "status", home.directory, "--wait")
     expect(page.locator(".page-header .badge")).to_have_text("Healthy")
+
+
+def test_drain_is_reported_by_the_console_and_the_metrics(
+    deployment: Deployment, page: Page
+) -> None:
+    home = deployment.hubs[0]
+    deployment.start_node(0, "alice")
+    run_zoweave("hub", "drain", home.directory)
+    metrics = read_metrics(home)
+    assert (metrics["zoweave_hub_drained"], metrics['zoweave_hub_primary{group="oslo"}']) == (1, 0)
+    assert run_doctor(home, "drain").startswith("warning: the hub is drained")
+    open_console(page, home)
+    expect(page.locator(".page-header .badge")).to_have_text("Drained")
+
+    run_zoweave("hub", "undrain", home.directory)
+    expect(page.locator(".page-header .badge")).to_have_text("Healthy")

@@ -131,6 +131,12 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Process<M> {
         self.next_event_time
     }
 
+    pub fn record_load(&mut self, world: &World, delay: Duration) {
+        let Some(run) = &mut self.run else { return };
+        let now = self.hardware.read_clocks(world, run.started_at).monotonic;
+        run.runner.io_mut().delays.record_load(now, delay);
+    }
+
     pub fn submit_command(&mut self, world: &mut World, request: RequestId, command: M::Command) {
         world.print_trace(format_args!("{:?} command {}: {command:?}", self.host, request.0));
         match &mut self.run {

@@ -51,7 +51,13 @@ export interface Status {
   state: "recovering" | "unverifiable" | "current";
   findings: Finding[];
   groups: [Group, ...Group[]];
-  views: { home: string; is_serving: boolean; view: { primary: string; backup: string } | null }[];
+  is_drained: boolean;
+  views: {
+    home: string;
+    is_serving: boolean;
+    slowness: object | null;
+    view: { primary: string; backup: string } | null;
+  }[];
   cosigner_threshold: number;
   spare_cosigner_count: number;
   attached_agent_count: number;

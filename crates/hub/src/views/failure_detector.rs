@@ -14,6 +14,7 @@ use zoweave_protocol::{HubId, Instant};
 use super::member::Member;
 use super::requests::Purpose;
 use super::roles::Cause;
+use super::slowness::LOAD_FACTOR;
 use crate::Context;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(125);
@@ -25,6 +26,10 @@ const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(250);
 /// longest own pause within `OWN_PAUSE_RETENTION`, up to the shortest suspicion timeout.
 const OWN_PAUSE_FACTOR: u32 = 8;
 const OWN_PAUSE_RETENTION: Duration = Duration::from_secs(5);
+/// A loaded leader asks for a longer timeout this often, and each request lasts for `LOAD_REPORT_LIFETIME`.
+const LOAD_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+const LOAD_REPORT_LIFETIME: Duration = Duration::from_secs(10);
+const MAX_LOAD_TIMEOUT: Duration = Duration::from_secs(4);
 /// A peer whose link works has this multiple of the time.
 pub(super) const BUSY_FACTOR: u32 = 3;
 pub(super) const SUSPICION_TIMEOUTS: RangeInclusive<Duration> =
@@ -39,6 +44,9 @@ pub(super) struct FailureDetector {
     /// The time of the leader's last heartbeat, report or promise.
     leader_heard_at: Instant,
     has_leader_resigned: bool,
+    /// The least timeout that the group's load requires, and its expiry. The load moves to the next leader.
+    load_timeout: (Duration, Instant),
+    next_load_report_time: Instant,
     peers: HashMap<HubId, PeerDelays>,
 }
 
@@ -89,6 +97,18 @@ impl FailureDetector {
         self.peers.entry(peer).or_default().stalled_at = Some(context.io.now.monotonic);
     }
 
+    pub fn record_load_timeout(&mut self, context: &Context, timeout: Duration) {
+        let (now, timeout) = (context.io.now.monotonic, timeout.min(MAX_LOAD_TIMEOUT));
+        if timeout >= self.get_load_timeout(now) {
+            self.load_timeout = (timeout, now + LOAD_REPORT_LIFETIME);
+        }
+    }
+
+    fn get_load_timeout(&self, now: Instant) -> Duration {
+        let (timeout, expires_at) = self.load_timeout;
+        if now < expires_at { timeout } else { Duration::ZERO }
+    }
+
     /// Forgets the delays that a pause of `peer` explains. A hub that pauses should be replaced, and only
     /// one that is busy should get more time.
     pub fn discount_pause(&mut self, peer: HubId, pause: Duration) {
@@ -103,7 +123,8 @@ impl FailureDetector {
     /// Returns how long `peer` may owe an answer, in the present state of its link.
     pub fn compute_timeout(&self, context: &Context, peer: HubId) -> Duration {
         let delays = self.peers.get(&peer).copied().unwrap_or_default();
-        let (now, min_timeout) = (context.io.now.monotonic, *SUSPICION_TIMEOUTS.start());
+        let now = context.io.now.monotonic;
+        let min_timeout = self.get_load_timeout(now).max(*SUSPICION_TIMEOUTS.start());
         match context.links.is_responsive(peer) {
             true => delays.answer.compute_timeout(now, min_timeout) * BUSY_FACTOR,
             false => delays.silence.compute_timeout(now, min_timeout),
@@ -114,8 +135,9 @@ impl FailureDetector {
     fn compute_probe_timeout(&self, context: &Context, peer: HubId) -> Duration {
         let now = context.io.now.monotonic;
         let own_pause = context.io.delays.find_longest_pause(now - OWN_PAUSE_RETENTION);
-        let min_timeout =
-            (own_pause * OWN_PAUSE_FACTOR).clamp(MIN_PROBE_TIMEOUT, *SUSPICION_TIMEOUTS.start());
+        let min_timeout = (own_pause * OWN_PAUSE_FACTOR)
+            .clamp(MIN_PROBE_TIMEOUT, *SUSPICION_TIMEOUTS.start())
+            .max(self.get_load_timeout(now));
         self.peers.get(&peer).copied().unwrap_or_default().silence.compute_timeout(now, min_timeout)
     }
 
@@ -128,6 +150,24 @@ impl FailureDetector {
 }
 
 impl Member {
+    /// A leader whose own work could soon look like a pause has the other members wait longer.
+    pub fn report_load(&mut self, context: &mut Context) {
+        let (now, delays) = (context.io.now.monotonic, &context.io.delays);
+        // A pause during a step prolongs it.
+        let pause = delays.find_longest_pause(now - OWN_PAUSE_RETENTION);
+        let timeout =
+            (delays.get_load_delay(now).saturating_sub(pause) * LOAD_FACTOR).min(MAX_LOAD_TIMEOUT);
+        let is_due = now >= self.detector.next_load_report_time
+            || timeout > 2 * self.detector.get_load_timeout(now);
+        if timeout > MIN_PROBE_TIMEOUT && is_due && (self.primary.is_some() || self.is_proposing())
+        {
+            self.detector.next_load_report_time = now + LOAD_REPORT_INTERVAL;
+            self.detector.record_load_timeout(context, timeout);
+            let request = ViewRequest::ExtendTimeout { timeout_ms: timeout.as_millis() as u32 };
+            self.broadcast_request(context, Purpose::Load, request);
+        }
+    }
+
     pub fn record_heartbeat(&mut self, context: &Context, peer: HubId, is_leading: bool) {
         if self.get_leader() == Some(peer) {
             self.reset_heartbeats(context);

@@ -69,6 +69,12 @@ struct Measurement {
 }
 
 impl Measurements {
+    /// Returns how long the running measurement has taken, if there is one.
+    pub fn get_age(&self, context: &Context) -> Duration {
+        let start = self.running.as_ref().map(|running| running.started_at);
+        start.map_or(Duration::ZERO, |start| context.io.now.monotonic.duration_since(start))
+    }
+
     /// The next echoes correct any excess.
     pub fn extend_distances(&mut self, extension: Duration) {
         self.distances.values_mut().for_each(|distance| *distance += extension);

@@ -319,6 +319,7 @@ impl Member {
         if !self.wakeup.take_due_flush(context) {
             return;
         }
+        self.report_load(context);
         self.advance_measurement(context);
         for inbound in std::mem::take(&mut self.deferred_requests) {
             if context.links.get_role(inbound.link).is_some()
@@ -450,6 +451,13 @@ impl Member {
             ViewRequest::RecordLoss { min_trusted_number } => {
                 self.raise_min_trusted_number(context, min_trusted_number);
                 true.into()
+            }
+            ViewRequest::ExtendTimeout { timeout_ms } => {
+                if self.get_leader() == Some(peer) {
+                    self.detector
+                        .record_load_timeout(context, Duration::from_millis(timeout_ms.into()));
+                }
+                Decision::Reply(ViewReply::Echo)
             }
             ViewRequest::Ping { .. } => Decision::Reply(ViewReply::Echo),
             ViewRequest::Measure(survey) => {

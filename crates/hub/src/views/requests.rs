@@ -25,6 +25,7 @@ pub(super) enum Purpose {
     CatchUp,
     Counter,
     Heartbeat,
+    Load,
     Loss,
     Ping,
     Proposal,

@@ -18,9 +18,10 @@ use crate::Context;
 /// A member is slow if its delay exceeds this, plus `SLOWNESS_FACTOR` times the others'.
 const MIN_SLOW_DELAY: Duration = Duration::from_millis(50);
 const SLOWNESS_FACTOR: u32 = 5;
-/// This multiple of the hub's longest recent step is due to its load, which would move with the group.
-const STEP_FACTOR: u32 = 10;
-/// Surveys must find the hub slow for this long, and `CONFIRMATION_COUNT` times in a row.
+/// This multiple of the hub's longest recent step or backlog is due to its load, which would move with the group.
+pub(super) const LOAD_FACTOR: u32 = 10;
+/// Surveys must find the hub slow for this long, and `CONFIRMATION_COUNT` times in a row. Two suffice if
+/// the second finds a delay this long, since a growing queue would prolong each further one.
 const CONFIRMATION_TIME: Duration = Duration::from_secs(1);
 const CONFIRMATION_COUNT: u32 = 3;
 /// Between the surveys of a confirmation.
@@ -31,8 +32,8 @@ const SURVEY_SPACING_FACTOR: u32 = 10;
 const MAX_SURVEY_INTERVAL: Duration = Duration::from_secs(8);
 /// How long a primary that was slow must be healthy before it is preferred again. It doubles with each
 /// demotion that follows the previous hold within `DEMOTION_RETENTION`.
-const MIN_HOLD_TIME: Duration = Duration::from_secs(10);
-const MAX_HOLD_DOUBLING_COUNT: u32 = 5;
+const MIN_HOLD_TIME: Duration = Duration::from_secs(20);
+const MAX_HOLD_DOUBLING_COUNT: u32 = 4;
 const DEMOTION_RETENTION: Duration = Duration::from_mins(10);
 /// A link that has been slow for this long counts as a longer path.
 const PATH_CHANGE_TIME: Duration = Duration::from_mins(10);
@@ -120,7 +121,10 @@ impl Slowness {
             status,
         });
         (streak.status, streak.survey_count) = (status, streak.survey_count + 1);
-        if streak.survey_count < CONFIRMATION_COUNT || now < streak.started_at + CONFIRMATION_TIME {
+        let is_long = Duration::from_millis(status.delay_ms) >= CONFIRMATION_TIME;
+        if streak.survey_count < CONFIRMATION_COUNT - u32::from(is_long)
+            || now < streak.started_at + CONFIRMATION_TIME
+        {
             self.next_survey_time = started_at + SHORT_SURVEY_INTERVAL;
             return;
         }
@@ -194,7 +198,8 @@ impl Member {
         };
         let is_faster = self.measurements.latest.is_some_and(|(started_at, delays)| {
             started_at + LEADER_REPORT_LIFETIME + MAX_SURVEY_INTERVAL >= expires_at
-                && 2 * delays.compute_total() <= leader_delay
+                && 2 * delays.compute_total().max(self.measurements.get_age(context))
+                    <= leader_delay
         });
         hub == leader && context.io.now.monotonic < expires_at && !is_faster
     }
@@ -228,7 +233,7 @@ impl Member {
         let streak = self.slowness.streak.as_ref().filter(|_| !self.must_resign(context));
         let backlog_bytes = self.subscribers.iter().map(|feed| feed.unacknowledged_bytes).min();
         let survey = Survey {
-            padding_bytes: streak.and(backlog_bytes).unwrap_or(0).try_into().unwrap_or(u16::MAX),
+            padding_bytes: backlog_bytes.unwrap_or(0).try_into().unwrap_or(u16::MAX),
             slow_delay_ms: streak
                 .map(|streak| streak.status.delay_ms.try_into().unwrap_or(u32::MAX)),
             longest_pause_ms: convert_to_milliseconds(longest_pause),
@@ -244,7 +249,17 @@ impl Member {
         let needed_count = self.count_needed_followers();
         let reports = self.slowness.survey.as_mut()?;
         reports.sort_unstable();
-        let reference = *reports.get(needed_count - 1)?;
+        let reference = match (reports.get(needed_count - 1), &self.slowness.streak) {
+            (Some(&reference), _) => reference,
+            (None, None) => return None,
+            // The reports can wait in the queues of this hub's own links.
+            (None, Some(streak)) => {
+                let deadline = self.slowness.survey_started_at + CONFIRMATION_TIME;
+                (!streak.is_confirmed && self.wakeup.poll_deadline(context, deadline))
+                    .then_some(())?;
+                Duration::from_millis(streak.status.reference_delay_ms)
+            }
+        };
         let delays =
             discount_load(context, result.unwrap_or_else(|| self.estimate_delays(context)));
         // A stalled disk never completes the measurement.
@@ -296,7 +311,7 @@ fn compute_slow_delay(reference: Duration) -> Duration {
 
 /// Removes what this hub's own work may have added to `delays`.
 fn discount_load(context: &Context, delays: Delays) -> Delays {
-    let allowance = STEP_FACTOR * context.io.delays.get_longest_step(context.io.now.monotonic);
+    let allowance = LOAD_FACTOR * context.io.delays.get_load_delay(context.io.now.monotonic);
     let [sync, link] = [delays.sync, delays.link].map(|delay| delay.saturating_sub(allowance));
     Delays { sync, link, ..delays }
 }

@@ -29,6 +29,7 @@ define_scenario_tests!(
     node_restore,
     partitioned_restore,
     site_crash,
+    slow_members,
     three_areas,
     repeated_keys,
     shared_stream,

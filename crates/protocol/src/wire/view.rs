@@ -105,6 +105,10 @@ pub enum ViewRequest {
     },
     /// Asks how fast the member would be as the primary.
     Measure(Survey),
+    /// The leader is so loaded that a shorter silence proves no failure. Answered by [`ViewReply::Echo`].
+    ExtendTimeout {
+        timeout_ms: u32,
+    },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

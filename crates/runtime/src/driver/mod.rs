@@ -101,6 +101,8 @@ pub struct Driver<M: Machine> {
     was_disk_full: bool,
     /// The machine's timeout, which only a step changes.
     machine_deadline: Option<Instant>,
+    /// Since when each step has left frames to the next.
+    backlog_since: Option<Instant>,
     /// When a step runs without any other cause.
     idle_deadline: Instant,
     maintenance_deadline: Instant,
@@ -138,6 +140,7 @@ impl<M: Machine> Driver<M> {
             measurement_threshold: 0,
             was_disk_full: false,
             machine_deadline: None,
+            backlog_since: None,
             idle_deadline: Instant(0),
             maintenance_deadline: Instant(0),
             page_release_deadline: Instant(0),
@@ -263,6 +266,8 @@ impl<M: Machine> Driver<M> {
         let has_capacity = self.writer.has_capacity();
         if has_capacity {
             self.network.take_inputs(&mut self.inputs);
+            self.backlog_since = (self.network.has_event())
+                .then(|| self.backlog_since.unwrap_or_else(|| self.clock.read_monotonic_time()));
         }
         if has_capacity || self.is_writer_blocked {
             let refusal = self.is_writer_blocked.then_some(RequestError::DiskFull);
@@ -286,7 +291,8 @@ impl<M: Machine> Driver<M> {
         let step = self.runner.step(now, self.inputs.drain(..));
         let (io, duration) = (self.runner.io_mut(), started_at.elapsed());
         io.statistics.step_duration.record_duration(duration);
-        io.delays.record_step(now.monotonic, duration);
+        let backlog_age = now.monotonic.duration_since(self.backlog_since.unwrap_or(now.monotonic));
+        io.delays.record_load(now.monotonic + duration, duration + backlog_age);
         self.finish_step(step)
     }
 

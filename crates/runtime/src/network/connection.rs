@@ -155,6 +155,9 @@ impl Connection {
             let has_unsent_data =
                 self.write_chunks().or_else(|error| self.read_after_error(error))?;
             let may_read = self.check_read_allowed()?;
+            if let Some(status) = self.monitor.take_status() {
+                self.sink.push(Lane::Control, LinkEventKind::Status(status), 0);
+            }
             let timer = self.monitor.next_timeout().map(tokio::time::sleep_until);
             tokio::select! {
                 () = self.sink.shared.changed.notified() => {}
@@ -171,9 +174,6 @@ impl Connection {
                     }
                     self.monitor.handle_timeout(Instant::now());
                 }
-            }
-            if let Some(status) = self.monitor.take_status() {
-                self.sink.push(Lane::Control, LinkEventKind::Status(status), 0);
             }
             if self.turn_bytes >= MAX_TURN_BYTES {
                 self.turn_bytes = 0;

@@ -114,6 +114,7 @@ impl LivenessMonitor {
     /// none, and acknowledges unasked. A flood can pause thousands of unauthenticated links.
     pub fn handle_read_pause(&mut self, is_authenticated: bool) {
         (self.silent_interval_count, self.stall_deadline) = (0, None);
+        self.has_new_status |= std::mem::take(&mut self.is_probing);
         if !self.has_unsent_signals() {
             let delay = if is_authenticated { ACK_DELAY } else { KEEPALIVE_INTERVAL };
             self.ack_deadline = self.last_write_at.map(|time| time + delay);

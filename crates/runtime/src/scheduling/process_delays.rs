@@ -1,4 +1,4 @@
-//! When this process could not run, and how long its own steps took. The first is the machine's
+//! When this process could not run, and how long its own work delayed its inputs. The first is the machine's
 //! fault, and the second is due to load that would slow any other machine too.
 
 use std::collections::VecDeque;
@@ -10,13 +10,13 @@ use zoweave_protocol::Instant;
 const PAUSE_RETENTION_FACTOR: u32 = 15;
 const MIN_PAUSE_RETENTION: Duration = Duration::from_secs(5);
 const MAX_PAUSE_RETENTION: Duration = Duration::from_mins(1);
-const STEP_RETENTION: Duration = Duration::from_secs(2);
+const LOAD_RETENTION: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct ProcessDelays {
     /// The end and the duration of each, oldest first.
     pauses: VecDeque<(Instant, Duration)>,
-    longest_step: (Instant, Duration),
+    load_peak: (Instant, Duration),
 }
 
 impl ProcessDelays {
@@ -26,15 +26,16 @@ impl ProcessDelays {
         self.pauses.push_back((now, duration));
     }
 
-    pub fn record_step(&mut self, now: Instant, duration: Duration) {
-        if duration >= self.get_longest_step(now) {
-            self.longest_step = (now, duration);
+    /// `duration` is that of a step, plus the age of the backlog of frames that it has left.
+    pub fn record_load(&mut self, now: Instant, duration: Duration) {
+        if duration >= self.get_load_delay(now) {
+            self.load_peak = (now, duration);
         }
     }
 
-    pub fn get_longest_step(&self, now: Instant) -> Duration {
-        let (time, duration) = self.longest_step;
-        if now < time + STEP_RETENTION { duration } else { Duration::ZERO }
+    pub fn get_load_delay(&self, now: Instant) -> Duration {
+        let (time, duration) = self.load_peak;
+        if now < time + LOAD_RETENTION { duration } else { Duration::ZERO }
     }
 
     /// Returns the longest pause that has ended after `start`.

@@ -138,6 +138,11 @@ impl Simulation {
         self.control_host(host, |process, _| process.hardware().clock_offset_ms = offset_ms);
     }
 
+    /// Lets `hub` measure that its own work has delayed its inputs by `delay`.
+    pub fn record_load(&mut self, hub: usize, delay: Duration) {
+        self.hubs[hub].record_load(&self.world, delay);
+    }
+
     /// Adds `delay` to each sync of `host`.
     pub fn set_sync_delay(&mut self, host: Host, delay: Duration) {
         self.control_host(host, |process, _| process.hardware().sync_delay = delay);

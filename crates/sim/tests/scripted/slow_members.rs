@@ -1,13 +1,15 @@
 //! How long a group of six waits for a member that has failed, is slow or is drained. Its hubs are 2 ms
 //! apart, and each of its two nodes has an agent.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use zoweave_client::types::{AgentState, RotateRequest};
 use zoweave_hub::Command;
 use zoweave_hub::health::Severity;
-use zoweave_protocol::{Instant, View};
-use zoweave_sim::{Agent, Host, Observation, Options, Simulation, StopKind};
+use zoweave_protocol::wire::view::{ViewBody, ViewFrame, ViewReply};
+use zoweave_protocol::{Frame, Instant, View};
+use zoweave_sim::{Agent, FrameAction, Host, Observation, Options, Simulation, StopKind};
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
@@ -58,7 +60,8 @@ impl Group {
         let agents =
             [(0, "alice"), (1, "bob")].map(|(node, name)| simulation.create_agent(node, name));
         let mut group = Self { simulation, agents, pauses: Vec::new() };
-        group.measure_longest_wait(5 * SECOND + 37 * MILLISECOND * seed as u32);
+        group.simulation.run_for(5 * SECOND);
+        group.measure_longest_wait(SECOND / 2 + 37 * MILLISECOND * seed as u32);
         group
     }
 
@@ -224,10 +227,10 @@ fn slow_primary_is_replaced_until_it_has_been_healthy() {
         println!("{fault:?}: replaced after {:?}", group.simulation.now().duration_since(start));
         group.measure_longest_wait(2 * SECOND);
         let view = group.get_view(5);
-        assert!(group.measure_longest_wait(30 * SECOND) <= NORMAL_WAIT, "{fault:?}");
+        assert!(group.measure_longest_wait(13 * SECOND) <= NORMAL_WAIT, "{fault:?}");
 
         group.set_fault(HOME, fault, false);
-        group.measure_longest_wait(5 * SECOND);
+        group.simulation.run_for(5 * SECOND);
         assert_eq!(group.get_view(5), view, "{fault:?}");
         let expected = match fault {
             Fault::SlowDisk(_) => "disk",
@@ -246,13 +249,39 @@ fn slow_primary_is_replaced_until_it_has_been_healthy() {
 }
 
 #[test]
+fn primary_is_replaced_although_its_followers_reports_wait_in_its_links() {
+    let mut group = Group::start(14);
+    let mut reporters = BTreeSet::new();
+    group.simulation.set_frame_filter(move |sender, _, frame| match frame {
+        Frame::View(ViewFrame { body: ViewBody::Reply(ViewReply::Measured { .. }), .. })
+            if !reporters.insert(sender) =>
+        {
+            FrameAction::Drop
+        }
+        _ => FrameAction::Deliver,
+    });
+    group.set_fault(HOME, Fault::SlowLinks(SECOND / 5), true);
+    group.measure_longest_wait(4 * SECOND);
+    assert_ne!(group.find_primary(5), HOME);
+}
+
+#[test]
 fn hub_with_long_pauses_costs_two_of_them_a_failover() {
     let mut group = Group::start(3);
     group.set_fault(HOME, Fault::Pauses(4 * SECOND, 8 * SECOND), true);
-    let waits = [(); 5].map(|()| group.measure_longest_wait(8 * SECOND).as_millis());
+    let waits = [(); 10].map(|()| {
+        // The messages cover the start of each pause, and its end.
+        let end = group.simulation.now() + 4 * SECOND;
+        let wait = group.measure_longest_wait(SECOND * 3 / 4);
+        while group.simulation.now() < end {
+            group.run_interval();
+        }
+        wait.as_millis()
+    });
     assert!(
-        waits[0].max(waits[1]) <= 500
-            && waits[2..].iter().all(|wait| *wait <= NORMAL_WAIT.as_millis()),
+        waits[0].max(waits[2]) <= 500
+            && waits[1] <= 100
+            && waits[3..].iter().all(|wait| *wait <= NORMAL_WAIT.as_millis()),
         "{waits:?}"
     );
 }
@@ -265,7 +294,7 @@ fn hold_doubles_if_the_hub_is_slow_again() {
         group.measure_longest_wait(4 * SECOND);
         group.set_fault(HOME, FAULTS[0], false);
         (0..100).find(|_| {
-            group.simulation.run_for(10 * SECOND + SECOND / 2);
+            group.simulation.run_for(21 * SECOND);
             group.find_primary(5) == HOME
         })
     });
@@ -306,6 +335,25 @@ fn fault_that_all_members_share_changes_no_view() {
 }
 
 #[test]
+fn overloaded_primary_is_not_replaced_for_its_delays_or_a_silence() {
+    let mut group = Group::start(15);
+    let view = group.get_view(5);
+    group.simulation.record_load(HOME, SECOND / 5);
+    group.measure_longest_wait(SECOND / 5);
+    group.set_fault(HOME, FAULTS[2], true);
+    for _ in 0..4 {
+        group.simulation.record_load(HOME, SECOND / 5);
+        group.measure_longest_wait(SECOND / 2);
+    }
+    group.set_fault(HOME, FAULTS[2], false);
+    group.simulation.isolate_host(Host::Hub(HOME));
+    group.simulation.run_for(SECOND * 7 / 4);
+    group.simulation.heal_partitions();
+    group.measure_longest_wait(SECOND);
+    assert_eq!(group.get_view(5), view);
+}
+
+#[test]
 fn slow_primary_hands_over_only_to_a_faster_member() {
     let mut group = Group::start(7);
     let backup = group.find_backup();
@@ -325,14 +373,14 @@ fn distant_home_hub_stays_the_primary_and_a_longer_path_is_accepted() {
             .for_each(|hub| simulation.add_round_trip(Host::Hub(HOME), Host::Hub(hub), SECOND / 5))
     });
     let view = group.get_view(5);
-    group.measure_longest_wait(20 * SECOND);
+    group.measure_longest_wait(5 * SECOND);
     assert_eq!((group.get_view(5), group.find_primary(5)), (view, HOME));
 
     group.set_fault(HOME, Fault::SlowLinks(SECOND / 5), true);
     group.measure_longest_wait(5 * SECOND);
     assert_ne!(group.find_primary(5), HOME);
     group.simulation.run_for(Duration::from_mins(11));
-    group.measure_longest_wait(10 * SECOND);
+    group.measure_longest_wait(4 * SECOND);
     assert_eq!(group.find_primary(5), HOME);
 }
 
@@ -348,7 +396,8 @@ fn drained_hub_takes_no_group_back_until_it_is_undrained() {
     assert_ne!(group.find_primary(HOME), backup);
 
     group.simulation.restart_host(Host::Hub(HOME), StopKind::Kill);
-    assert!(group.measure_longest_wait(20 * SECOND) <= NORMAL_WAIT);
+    assert!(group.measure_longest_wait(2 * SECOND) <= NORMAL_WAIT);
+    group.simulation.run_for(20 * SECOND);
     assert_eq!(group.get_view(HOME), view);
     assert!(group.simulation.get_hub_status(HOME).is_current_in_all_groups());
     assert!(group.find_warning(HOME, "drain").is_some());

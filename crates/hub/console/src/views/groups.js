@@ -98,9 +98,11 @@ export function renderRecovery(status) {
 }
 
 /** @param {Status} status */
-function listRecoverySteps({ groups, state, broadcast, views }) {
+function listRecoverySteps({ groups, state, broadcast, views, is_drained }) {
   const [own, ...cosigned] = groups;
   const currentCount = cosigned.filter((group) => group.is_current).length;
+  /** @param {Status["views"][number]} view */
+  const isSettled = (view) => view.home === own.home && (view.is_serving || view.slowness !== null);
   const progress = [
     `${formatQuantity(own.merged_members.length, "cosigner")} merged`,
     `${formatQuantity(own.recovered_event_count, "event")} recovered`,
@@ -110,8 +112,7 @@ function listRecoverySteps({ groups, state, broadcast, views }) {
     { title: "Merge key state", isDone: own.is_current, detail: progress.join(", ") },
     {
       title: "Resume serving",
-      isDone:
-        state === "current" && views.some((view) => view.home === own.home && view.is_serving),
+      isDone: state === "current" && (is_drained || views.some(isSettled)),
       detail: "The group accepts this hub as its primary",
     },
     {
