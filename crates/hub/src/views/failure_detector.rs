@@ -29,7 +29,10 @@ const OWN_PAUSE_RETENTION: Duration = Duration::from_secs(5);
 /// A loaded leader asks for a longer timeout this often, and each request lasts for `LOAD_REPORT_LIFETIME`.
 const LOAD_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const LOAD_REPORT_LIFETIME: Duration = Duration::from_secs(10);
+const SATURATED_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_LOAD_TIMEOUT: Duration = Duration::from_secs(4);
+/// A new leader gets the logins of all active agents before it can report that load.
+const NEW_LEADER_TIME: Duration = Duration::from_secs(2);
 /// A peer whose link works has this multiple of the time.
 pub(super) const BUSY_FACTOR: u32 = 3;
 pub(super) const SUSPICION_TIMEOUTS: RangeInclusive<Duration> =
@@ -104,6 +107,13 @@ impl FailureDetector {
         }
     }
 
+    pub fn record_new_leader(&mut self, context: &Context) {
+        let (now, timeout) = (context.io.now.monotonic, *SUSPICION_TIMEOUTS.start());
+        if timeout >= self.get_load_timeout(now) {
+            self.load_timeout = (timeout, self.load_timeout.1.max(now + NEW_LEADER_TIME));
+        }
+    }
+
     fn get_load_timeout(&self, now: Instant) -> Duration {
         let (timeout, expires_at) = self.load_timeout;
         if now < expires_at { timeout } else { Duration::ZERO }
@@ -155,8 +165,9 @@ impl Member {
         let (now, delays) = (context.io.now.monotonic, &context.io.delays);
         // A pause during a step prolongs it.
         let pause = delays.find_longest_pause(now - OWN_PAUSE_RETENTION);
-        let timeout =
-            (delays.get_load_delay(now).saturating_sub(pause) * LOAD_FACTOR).min(MAX_LOAD_TIMEOUT);
+        let min_timeout = if delays.is_saturated(now) { SATURATED_TIMEOUT } else { Duration::ZERO };
+        let timeout = (delays.get_load_delay(now).saturating_sub(pause) * LOAD_FACTOR)
+            .clamp(min_timeout, MAX_LOAD_TIMEOUT);
         let is_due = now >= self.detector.next_load_report_time
             || timeout > 2 * self.detector.get_load_timeout(now);
         if timeout > MIN_PROBE_TIMEOUT && is_due && (self.primary.is_some() || self.is_proposing())

@@ -184,7 +184,10 @@ impl Member {
         let followers = self.subscribers.iter().filter(|feed| feed.stored_index.is_some());
         let mut delays = Vec::from_iter(followers.filter_map(|feed| {
             let distance = self.measurements.get_distance(context, feed.peer)?;
-            Some(feed.measure_wait(context.io.now.monotonic).saturating_sub(distance))
+            let wait = feed.measure_wait(context.io.now.monotonic).saturating_sub(distance);
+            // The others' pings carry no more than this.
+            let share = f64::from(u16::MAX) / feed.unacknowledged_bytes.max(u16::MAX.into()) as f64;
+            Some(wait.mul_f64(share))
         }));
         delays.sort_unstable();
         delays.get(self.count_needed_followers().saturating_sub(1)).copied().unwrap_or_default()

@@ -311,7 +311,9 @@ fn compute_slow_delay(reference: Duration) -> Duration {
 
 /// Removes what this hub's own work may have added to `delays`.
 fn discount_load(context: &Context, delays: Delays) -> Delays {
-    let allowance = LOAD_FACTOR * context.io.delays.get_load_delay(context.io.now.monotonic);
+    let (now, load) = (context.io.now.monotonic, &context.io.delays);
+    let allowance =
+        if load.is_saturated(now) { Duration::MAX } else { LOAD_FACTOR * load.get_load_delay(now) };
     let [sync, link] = [delays.sync, delays.link].map(|delay| delay.saturating_sub(allowance));
     Delays { sync, link, ..delays }
 }

@@ -169,6 +169,7 @@ impl Member {
                 self.close_feed(context);
             }
             self.reset_heartbeats(context);
+            self.detector.record_new_leader(context);
             self.wakeup.request_flush();
         }
         if installed > old.installed && installed.is_some_and(|view| view.primary != self.hub) {

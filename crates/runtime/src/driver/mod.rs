@@ -291,6 +291,7 @@ impl<M: Machine> Driver<M> {
         let step = self.runner.step(now, self.inputs.drain(..));
         let (io, duration) = (self.runner.io_mut(), started_at.elapsed());
         io.statistics.step_duration.record_duration(duration);
+        io.delays.record_step(now.monotonic, duration);
         let backlog_age = now.monotonic.duration_since(self.backlog_since.unwrap_or(now.monotonic));
         io.delays.record_load(now.monotonic + duration, duration + backlog_age);
         self.finish_step(step)

@@ -11,12 +11,20 @@ const PAUSE_RETENTION_FACTOR: u32 = 15;
 const MIN_PAUSE_RETENTION: Duration = Duration::from_secs(5);
 const MAX_PAUSE_RETENTION: Duration = Duration::from_mins(1);
 const LOAD_RETENTION: Duration = Duration::from_secs(2);
+const UTILIZATION_WINDOW: Duration = Duration::from_millis(500);
+/// Links and the HTTP server share the machine's thread, so steps never take all of its time.
+const SATURATED_STEP_TIME: Duration = Duration::from_millis(200);
+/// Outlasts the queues that a saturation leaves at other processes.
+const SATURATION_RETENTION: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct ProcessDelays {
     /// The end and the duration of each, oldest first.
     pauses: VecDeque<(Instant, Duration)>,
     load_peak: (Instant, Duration),
+    /// The start of the current window, and the duration of its steps.
+    window: (Instant, Duration),
+    saturated_until: Instant,
 }
 
 impl ProcessDelays {
@@ -31,6 +39,21 @@ impl ProcessDelays {
         if duration >= self.get_load_delay(now) {
             self.load_peak = (now, duration);
         }
+    }
+
+    pub fn record_step(&mut self, started_at: Instant, duration: Duration) {
+        if started_at >= self.window.0 + UTILIZATION_WINDOW {
+            self.window = (started_at, Duration::ZERO);
+        }
+        self.window.1 += duration;
+        if self.window.1 >= SATURATED_STEP_TIME + self.sum_pauses(self.window.0) {
+            self.saturated_until = started_at + duration + SATURATION_RETENTION;
+        }
+    }
+
+    /// Whether steps have recently taken so much of the time that inputs queue, here or at their senders.
+    pub fn is_saturated(&self, now: Instant) -> bool {
+        now < self.saturated_until
     }
 
     pub fn get_load_delay(&self, now: Instant) -> Duration {
@@ -69,6 +92,19 @@ fn is_retained(now: Instant, (end, duration): (Instant, Duration)) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn process_is_saturated_while_steps_take_two_fifths_of_its_time() {
+        let get_time = |milliseconds| Instant(0) + Duration::from_millis(milliseconds);
+        for (step_ms, expected) in [(3, false), (4, true)] {
+            let mut delays = ProcessDelays::default();
+            for start_ms in (0..1000).step_by(10) {
+                delays.record_step(get_time(start_ms), Duration::from_millis(step_ms));
+            }
+            let results = [1000, 7000].map(|time| delays.is_saturated(get_time(time)));
+            assert_eq!(results, [expected, false], "step_ms={step_ms}");
+        }
+    }
 
     #[test]
     fn pause_rate_counts_repeated_pauses_until_they_expire() {

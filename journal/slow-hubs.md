@@ -1,0 +1,98 @@
+# Routing around paused and slow hubs
+
+## Problem
+
+A paused hub added 1.4 s to its agents' wait, against a target of 0.9 s. A primary with 2 s syncs kept its role for ever, at a median of 9.8 s. Pauses of 4 s in every 8 s
+taught the adaptive timeout to tolerate them, so nine of ten cost their whole length. An operator could take a hub out of service only by stopping it.
+
+Figures from processes are single runs on a shared machine with 32 cores and a load average of 60 to 140, so compare them only within a row. The simulator's are for six hubs 2 ms apart, and are
+rounded up to 20 ms; its fault-free wait is 40 ms. [Views](../docs/protocol/views.md) has the resulting rules.
+
+## A faster failover
+
+The view change itself was not the problem: with the quorum log it takes 10 to 80 ms on processes. All the rest was detection.
+
+| Option | Result |
+|---|---|
+| Lower only the suspicion timeout | The link still had to stall first, which takes 600 ms, because acknowledgements are delayed and TCP retransmits. |
+| Count missing heartbeats, and ignore the link | Not built. A hub that waits for a saturated disk runs no step, but its links answer. |
+| **Probe the link when a heartbeat is 25 ms late; any byte answers** | Chosen. 125 ms to the heartbeat, 25 to the probe and 250 for its answer. |
+| Heartbeats every 50 ms and a timeout of 100 ms, for the goal of 0.5 s across areas | Not built. One retransmission takes 200 ms, and so does the acknowledgement of an end that has paused reading. |
+
+| The backup has failed too | Result |
+|---|---|
+| A view change that names another | Stops confirmations for a follower's fault, which the quorum log had just ended. |
+| A hint from the primary to its nodes | Needs a frame, and misses a backup that fails with the primary. |
+| **Nodes join two cosigners, and the second proposes 60 ms and four round trips later** | Chosen. It costs each node a link, and each idle group 16 heartbeats a second instead of 4. A backup with a slow disk simply loses the race. |
+
+| Longest wait in the simulator, ms | Working backup | Killed, paused or slow backup |
+|---|---|---|
+| Killed or stopped primary | 40 to 60 | 40 to 120 |
+| Paused, or without power | 440 | 540 to 620, while the second candidate still had half as many heartbeats |
+| Its return | 40 to 60 | |
+
+On processes we ran the former and the new detection at once, with 18 hubs in three areas and a load average of 138. The longest wait for the paused hub's mail fell from 2,730 to 1,120 ms, against
+550 ms without a fault. Its return then cost 2,010 ms instead of 1,150, which we did not trace. The killed hub's waits were 1,020 and 1,290 ms before, and are 1,430 and 1,200 ms; the phase in between reached 1,010 ms without any
+view change, so that run resolves nothing below half a second. This was before the changes under [What failed](#what-failed).
+
+## Slow, or only busy?
+
+Replacing a busy primary gains nothing, since the load moves with the group. So the question is whether another member would be faster.
+
+| Option | Assessment |
+|---|---|
+| Followers compare the primary's answers with a threshold | A busy hub, a shared disk and a distant home hub all exceed it. |
+| The primary compares its sync with the followers' acknowledgements, as it did for a stalled disk | Covers no link and no processor, and a follower learns nothing about its own recovery. Removed. |
+| All members measure all the time | 60 frames and 6 syncs per group and sample, also in an idle federation |
+| **A survey on demand, in which all members measure at once** | Chosen |
+
+A step's duration cannot tell a throttled process from a loaded one, so a thread that only sleeps measures pauses. It wakes 27 times a second.
+Links are compared by their excess over the shortest round trip, so a hub that was always far is never slow. The price is that a hub which starts on a slow link takes it for distance.
+
+| The primary's fault | Replaced after, simulator | On processes, about | Longest wait there; p99 before, and afterwards, in ms |
+|---|---|---|---|
+| Syncs of 100 or 200 ms | 1.1 s | 1.5 s | 612; 247, 185 |
+| 400 ms more on its links | 1.5 s | 2 s | 1,100; 277, 267 |
+| 4 KB/s on each link | 2.1 s | 4.5 s | 3,490; 295, 210 |
+| 20% or 5% of each 100 ms | 2.3 s | 1.7 s | 1,860; 216, 208 |
+| Paused for 300 of each 600 ms | 2.7 s | 3 s | 683; 277, 264 |
+| Paused for 4 of each 8 s | The first two pauses cost 440 ms each, and the others nothing. | | |
+
+A slow follower cost nothing in the simulator. In `slow-members.toml` the p99 was 141 ms before, and 126 to 218 ms at and during the six faults of a follower. One phase in which a fault
+ended had 503 ms, which we did not explain; another run's fault-free phases ranged from 68 to 792 ms. With 20 emergency rotations a second, whose rounds and logins need the cosigners, the p99 was 332 ms without a fault, and 433, 213 and 469 ms
+with a slow disk, link and processor. No rotation took over 288 ms, although that cosigner's syncs took 500 ms.
+
+## What failed
+
+| First version | What happened | Change |
+|---|---|---|
+| Small pings | With 4 KB/s on all links, only the primary's were full, so it handed over to a member that was as slow. | Pings are padded to the primary's backlog. The limit of 64 KiB keeps a dishonest member from causing much traffic. The wait for a larger backlog is scaled down to that. |
+| Three surveys, however long each takes | With 4 KB/s on processes the reports waited behind other groups' batches, and the handover took 26 s. That run's limit also began just after a failback. | Two suffice for a long delay, and the second does not wait for reports. |
+| A hold of 10 s | Two scenarios start their next fault 10 s after the last, and so hit the failback: 2.8 s instead of 1.1 s. | 20 s. That only makes the coincidence rarer: a failback over a link that turns slow still takes four of its round trips. |
+| The sleeping thread alone defines a pause | At a load average of 230 it reported 184 ms per second for a hub without a fault. | A pause counts only while the machine's thread did not run either. |
+| The second candidate has half as many heartbeats, and voters wait a fixed time | A member that a node had just joined knew no delays, and deposed a starved primary for which the backup still waited. | Equal intervals, and voters with nodes apply their own timeouts. |
+| Only long steps count as load | In `hot-hub-overload.toml` steps stay short, while acknowledgements wait 1.7 s behind envelopes. The hub took that for a slow link, and its successors were deposed for their silences: 8 view changes. | The backlog's age counts, a loaded leader extends its timeouts, and an end that has paused reading suspects nobody. |
+| That change | The backlog empties now and then, while the senders' queues stay full. The first false verdict came at the same point, and the group then went round its members. | A hub whose steps take 40% of the time is not judged by its disk or links. The scenario's 120 s then had no view change, in one run. |
+| A new leader has the shortest timeout | With three labs starting at once, one of 20 hubs was deposed in its first second. It was back after 0.4 s. | 1 s during its first 2 s |
+
+## A home hub that is a follower
+
+It already renewed notices. But creations and routine rotations waited for its failback, and an emergency rotation left the agent without mail. That was tolerable for an outage, and is not for a drain of days.
+
+| Option | Assessment |
+|---|---|
+| Fail back whenever something waits | Flaps under steady creations, and breaks a drain. |
+| The primary forwards logins to the home hub | The home hub could not check the node's invitation or apply its limits. |
+| **The node enrolls each new key on its standby link to the home hub** | Chosen. No trust changes, since the home hub still signs last. |
+
+A creation, two rotations and a message take 85 ms in the simulator with a drained home hub, 0.6 s with syncs of 100 ms, and 1.9 s with 400 ms on its links.
+An open standby link does not show that the hub runs, so a routine rotation first needs a completed enrollment. Otherwise a paused hub would leave the agent without a notice.
+
+## Left
+
+- An overloaded primary is not replaced for a slow disk or link, only for pauses or by the busy timeout. Its own pause costs up to 4 s.
+- A processor that is slow without pauses looks like load.
+- A saturated machine can starve one process much more than the others. In the tests, at a load average of 100, one idle hub lost 181 ms per second and handed over for 20 s.
+- A move to a drained or slow hub is refused. A creation that the home hub's rate limit refuses is repeated after 30 s, and its caller gets no `backpressure`.
+- Nodes learn nothing of a primary's slowness, so only the hub's own `doctor` gives the reason. A slow path between the primary and its nodes is not measured.
+- The random simulator has pauses, but no drain and no slow disk of a single hub.
