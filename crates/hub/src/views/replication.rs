@@ -17,7 +17,7 @@ use zoweave_runtime::store::CommitNumber;
 use super::member::Member;
 use super::requests::Purpose;
 use super::rollback_guard::RollbackGuard;
-use super::subscribers::Source;
+use super::subscribers::{Source, Subscriber};
 use crate::{Context, Event};
 
 /// How long a report for which nothing waits may wait to share a batch, and how long the followers that
@@ -269,42 +269,50 @@ impl Member {
             written_at,
         });
         primary.next_batch.0 += 1;
+        self.select_prompt_followers(written_at);
     }
 
-    /// The fastest followers that a confirmation needs get each batch at once. The others get batches
-    /// together, and at once while a confirmation is overdue.
+    /// Makes the latest batch due for the fastest followers that a confirmation needs.
+    fn select_prompt_followers(&mut self, now: Instant) {
+        let (Some(primary), Some(leadership)) = (&self.primary, &self.leadership) else { return };
+        self.subscribers.sort_by_key(|feed| {
+            let is_overdue = feed.measure_wait(now) > compute_timeout(feed);
+            let latency =
+                if is_overdue { feed.estimate_latency(now) } else { feed.latency.smoothed() };
+            (feed.stored_index.is_none(), latency)
+        });
+        let prompt_count =
+            leadership.count_majority() - 1 + usize::from(now < primary.spare_follower_until);
+        self.subscribers
+            .iter_mut()
+            .take(prompt_count)
+            .for_each(|feed| feed.send_deadline = Some(now));
+    }
+
+    /// The other followers get batches together, and at once while a confirmation is overdue.
     fn send_batches(&mut self, context: &mut Context) {
         let Some(leadership) = &self.leadership else { return };
-        let (now, majority) = (context.io.now.monotonic, leadership.count_majority());
         let stored_indexes = || self.list_stored_indexes(leadership);
         let has_all_followers = stored_indexes().count() + 1 == leadership.members.len();
         let common_index = stored_indexes().min().filter(|_| has_all_followers).unwrap_or(0);
         self.log.recent.drop_batches_up_to(common_index);
 
-        self.subscribers
-            .sort_by_key(|feed| (feed.stored_index.is_none(), feed.estimate_latency(now)));
-        let needed_followers = self.subscribers.iter().take(majority - 1);
-        let timeout = needed_followers.map(|feed| feed.latency.compute_timeout()).max();
-        let timeout = timeout.unwrap_or_default().max(MIN_CONFIRMATION_TIMEOUT);
-        let Some(primary) = &mut self.primary else { return };
+        let (now, Some(primary)) = (context.io.now.monotonic, &mut self.primary) else { return };
+        let needed_followers = self.subscribers.iter().take(leadership.count_majority() - 1);
+        let timeout = needed_followers.map(compute_timeout).max().unwrap_or_default();
         let overdue_time =
             primary.unconfirmed_batches.front().map(|batch| batch.written_at + timeout);
         if overdue_time.is_some_and(|time| time <= now) {
             primary.spare_follower_until = now + SPARE_FOLLOWER_DURATION;
         }
-        let prompt_count = majority - 1 + usize::from(now < primary.spare_follower_until);
-        let (source, mut rank) = (Source { group: &self.group, log: &self.log, common_index }, 0);
+        let source = Source { group: &self.group, log: &self.log, common_index };
         self.subscribers.retain_mut(|feed| {
-            rank += 1;
             if !feed.has_unsent_batches(source.log) {
                 return true;
             }
             let deadline = *feed.send_deadline.get_or_insert(now + MAX_DELAY);
-            let is_due = rank <= prompt_count
-                || self
-                    .wakeup
-                    .poll_deadline(context, deadline.min(overdue_time.unwrap_or(deadline)));
-            !is_due || feed.send_window(context.io, source)
+            let deadline = deadline.min(overdue_time.unwrap_or(deadline));
+            !self.wakeup.poll_deadline(context, deadline) || feed.send_window(context.io, source)
         });
     }
 
@@ -330,4 +338,9 @@ impl Member {
         };
         self.send_request(context, Purpose::Announcement, members, request);
     }
+}
+
+/// Returns the time after which the follower's acknowledgement is overdue.
+fn compute_timeout(follower: &Subscriber) -> Duration {
+    follower.latency.compute_timeout().max(MIN_CONFIRMATION_TIMEOUT)
 }

@@ -80,7 +80,6 @@ impl Subscriber {
     /// Sends batches until `window_bytes` are unacknowledged. Returns false, and closes the feed, if the
     /// receiver is too far behind.
     fn send_batches(&mut self, io: &mut Io<Reply>, source: Source, window_bytes: usize) -> bool {
-        self.send_deadline = None;
         while self.has_unsent_batches(source.log) && self.unacknowledged_bytes < window_bytes {
             let Some((batches, byte_count)) = source.log.recent.read_batches(self.sent_index)
             else {
@@ -95,6 +94,9 @@ impl Subscriber {
                 source.group,
                 FeedReply::Batches { first_index, batches, common_index },
             );
+        }
+        if !self.has_unsent_batches(source.log) {
+            self.send_deadline = None;
         }
         true
     }
