@@ -120,3 +120,46 @@ async fn node_disables_the_core_dumps_that_its_parent_allows() {
     })
     .await;
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn rejected_clients_that_stay_connected_hold_no_buffers() {
+    const CLIENT_COUNT: usize = 256;
+    /// What all unauthenticated links may buffer together.
+    const MAX_GROWTH_KIB: u64 = 128 << 10;
+    let federation = TestFederation::start(2, 0).await;
+    let (hub, entry) = (&federation.hubs[0], &federation.federation.hubs()[0]);
+    let read_peak_kib = || {
+        let path = format!("/proc/{}/status", hub.process.id().unwrap());
+        let status = std::fs::read_to_string(path).unwrap();
+        let mut words = status.split_whitespace().skip_while(|word| *word != "VmHWM:");
+        words.nth(1).unwrap().parse::<u64>().unwrap()
+    };
+    let initial_kib = read_peak_kib();
+    let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let entry = HubEntry { address: proxy.local_addr().unwrap().to_string(), ..entry.clone() };
+    let text = "x".repeat(MAX_UNAUTHENTICATED_FRAME_BYTES + (256 << 10));
+
+    // The proxy passes on no client's close, so the hub waits for each until its timeout.
+    let mut hub_sockets = Vec::new();
+    for _ in 0..CLIENT_COUNT {
+        let mut socket = TcpStream::connect(hub.directory.listen).await.unwrap();
+        let forward_bytes = async {
+            let (mut client, _) = proxy.accept().await.unwrap();
+            let ((mut client_reader, mut client_writer), (mut hub_reader, mut hub_writer)) =
+                (client.split(), socket.split());
+            let _ = tokio::join!(
+                tokio::io::copy(&mut client_reader, &mut hub_writer),
+                tokio::io::copy(&mut hub_reader, &mut client_writer)
+            );
+        };
+        let oversized = LinkError::from_invalid_value("text", &text).into();
+        let (message, ()) =
+            tokio::join!(provoke_link_error(&entry, None, oversized), forward_bytes);
+        assert!(message.contains("bytes in a frame exceed"), "{message}");
+        hub_sockets.push(socket);
+    }
+
+    let growth_kib = read_peak_kib() - initial_kib;
+    assert!(growth_kib < MAX_GROWTH_KIB, "the hub's peak memory grew by {growth_kib} KiB");
+}

@@ -315,6 +315,8 @@ impl Connection {
     /// Sends the queued frames, then discards input until the peer closes. Closing a socket that
     /// has unread input would reset the connection and could destroy those frames.
     async fn close_gracefully(&mut self) -> Result<(), ConnectionError> {
+        // No buffer limit counts the incomplete frames of a closed link.
+        self.reassembler = Reassembler::default();
         self.flush_queue().await?;
         self.session.send_close_notify();
         self.flush_queue().await?;
