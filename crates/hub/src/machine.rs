@@ -141,6 +141,7 @@ impl Components {
             Input::LinkStatus { link, status } => context.handle_link_status(link, status),
             Input::Frame { link, .. } if context.links.get_role(link).is_none() => {}
             Input::Frame { link, frame } => {
+                context.links.record_frame(link, context.io.now.monotonic);
                 context.limit_replies(link, |context| self.handle_frame(context, link, frame))
             }
             Input::Command { request, command } => self.handle_command(context, request, command),

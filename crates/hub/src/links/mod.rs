@@ -98,6 +98,8 @@ struct Peer {
     probed_at: Option<Instant>,
     /// When that link last showed that the peer is running.
     responded_at: Instant,
+    /// When that link last carried a frame from the peer.
+    received_at: Instant,
     /// From the hello on the outbound link.
     connected_process: Option<ProcessId>,
     /// The peer's clock minus this hub's at the last hello, network delay included.
@@ -203,6 +205,17 @@ impl Links {
     /// Returns whether the link to `hub` is open and not stalled.
     pub fn is_responsive(&self, hub: HubId) -> bool {
         self.get_outbound_link(hub).is_some() && !self.peers[&hub].dialer.is_stalled()
+    }
+
+    /// Returns when the link to `hub` last carried a frame from it.
+    pub fn get_receive_time(&self, hub: HubId) -> Instant {
+        self.peers.get(&hub).map_or(Instant(0), |peer| peer.received_at)
+    }
+
+    pub(crate) fn record_frame(&mut self, link: LinkId, now: Instant) {
+        if let Some(LinkRole::OutboundHub(hub)) = self.get_role(link) {
+            self.peers[&hub].received_at = now;
+        }
     }
 
     /// Returns when the link to `hub` last answered a probe or a keepalive.

@@ -1,8 +1,8 @@
 //! Answers a node's first query for another hub's popular agent without asking that hub.
 //!
 //! An entry lasts only as long as the link on which its home hub would withdraw it, so it is normally
-//! as recent as an answer in transit. If that link is silent or the hub is dishonest, the broadcast
-//! protects the node as it protects a pin. Nothing is verified here: a hub supplies only the entries
+//! as recent as an answer in transit. If that link has just become silent or the hub is dishonest, the
+//! broadcast protects the node as it protects a pin. Nothing is verified here: a hub supplies only the entries
 //! for queries that it would answer itself.
 
 use std::time::Duration;
@@ -16,6 +16,10 @@ use zoweave_protocol::{AgentId, Credentials, HubId, Instant, codec};
 
 use crate::Context;
 use crate::broadcast::Broadcast;
+
+/// An idle link would otherwise miss withdrawals until its next keepalive, up to a minute after a
+/// partition. journal/round-trips-review.md has the cost of other values.
+const MAX_SILENCE: Duration = Duration::from_secs(5);
 
 /// By home hub and agent, each entry with its expiry.
 #[derive(Default)]
@@ -61,6 +65,7 @@ impl AnswerCache {
             && check_notice_age(notice.issued_at(), settings, now.wall).is_ok()
             && context.get_primary(home) == home
             && context.links.is_responsive(home)
+            && now.monotonic < context.links.get_receive_time(home) + MAX_SILENCE
             && !broadcast.may_be_outdated(agent, notice.tip);
         is_usable.then(|| Answer {
             tag,

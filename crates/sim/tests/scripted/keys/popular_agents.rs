@@ -1,6 +1,7 @@
 //! First contacts that the sender's own hub resolves, from what the recipient's hub has listed.
 
 use std::sync::mpsc;
+use std::time::Duration;
 
 use zoweave_protocol::mutation::{Rule, assert_rule_is_needed};
 use zoweave_protocol::wire::lookup::{POPULAR_LIFETIME, PopularAgent};
@@ -105,7 +106,9 @@ fn broadcast_revokes_a_key_that_its_hub_does_not_withdraw() {
 
 #[test]
 fn entry_ends_with_its_link_and_its_lifetime() {
-    let faults: [fn(&mut Simulation); 4] = [
+    // Without a fault the entry stays, since the link carries frames.
+    let faults: [fn(&mut Simulation); 5] = [
+        |_| {},
         |simulation| simulation.cut_links(Host::Hub(BOB_HUB), Host::Hub(ALICE_HUB)),
         |simulation| simulation.restart_host(Host::Hub(ALICE_HUB), StopKind::PowerLoss),
         |simulation| simulation.pause_host(Host::Hub(ALICE_HUB)),
@@ -116,7 +119,7 @@ fn entry_ends_with_its_link_and_its_lifetime() {
         inject_fault(&mut simulation);
         simulation.run_for(5 * SECOND);
         let actual = make_first_contact(&mut simulation, (&alice, &bob), |_| false);
-        assert_eq!(actual, (true, 0), "fault {index}");
+        assert_eq!(actual, (index > 0, 0), "fault {index}");
     }
 }
 
@@ -142,4 +145,55 @@ fn resolve_command_reaches_the_home_hub_of_a_popular_agent() {
     });
     simulation.resolve_agent(bob.node, &alice);
     assert_eq!(query_count.get(), 1);
+}
+
+/// Cuts Alice's group and node off, and revokes her key. After `delay`, Bob sends his first message
+/// to her. Returns the sequence number of the key for which its first copy was sealed.
+fn send_after_unseen_revocation(delay: Duration) -> u32 {
+    // Among this many hubs, the link from Bob's hub to Alice's is idle.
+    let node_hubs = vec![ALICE_HUB, 22, 38, 39, 22];
+    let mut simulation =
+        Simulation::start(Options { hub_count: 40, node_hubs, ..Options::default() });
+    let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
+    for node in 2..simulation.node_count() {
+        let requester = simulation.create_agent(node, "requester");
+        exchange_message(&mut simulation, &requester, &alice);
+    }
+    simulation.run_for(SECOND);
+    let federation = simulation.federation();
+    let members = federation.get_group(simulation.hub_id(ALICE_HUB)).unwrap().members();
+    let hubs = members.map(|member| Host::Hub(federation.get_index(member).unwrap()));
+    let isolated_hosts = Vec::from_iter(hubs.chain([Host::Node(alice.node)]));
+    let others = Vec::from_iter(simulation.hosts().filter(|host| !isolated_hosts.contains(host)));
+    simulation.partition_hosts(&isolated_hosts, &others);
+    rotate_for_emergency(&mut simulation, &alice);
+    simulation.run_for(delay);
+
+    let (key_recorder, keys) = mpsc::channel();
+    simulation.set_frame_filter(move |sender, _, frame| {
+        if let (Host::Node(1), Frame::Relay(RelayFrame::Transfer(transfers))) = (sender, &*frame) {
+            _ = key_recorder.send(transfers[0].envelope.header.encryption_sequence_number);
+        }
+        FrameAction::Deliver
+    });
+    let message = simulation.send_message(&bob, &alice, "secret");
+    simulation.run_for(5 * SECOND);
+    simulation.heal_partitions();
+    simulation.assert_delivered(message);
+    simulation.check_promises().unwrap();
+    keys.try_recv().unwrap()
+}
+
+#[test]
+fn first_message_is_not_sealed_for_a_key_that_was_revoked_behind_a_silent_link() {
+    for delay in [5, 30] {
+        assert_eq!(send_after_unseen_revocation(delay * SECOND), 1, "delay={delay} s");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 57.2: ")]
+fn first_message_is_not_sealed_for_a_key_that_was_revoked_right_after_a_partition() {
+    let sequence_number = send_after_unseen_revocation(SECOND);
+    assert_eq!(sequence_number, 1, "bug 57.2: the first copy is sealed for the revoked key");
 }
