@@ -246,6 +246,12 @@ impl Driver {
             && !self.simulation.build_model().may_have_lost_key_event(agent.id)
         {
             self.count_exemption(Exemption::AgentLostByAllStores);
+            // An identifier depends on its first hub, to which the node must return after a move.
+            let first_hub = self.profile.options.node_hubs[agent.node];
+            let first_name = &self.simulation.federation().hubs()[first_hub].name.clone();
+            if self.simulation.get_node_status(agent.node).hub != *first_name {
+                return self.request_move_to(first_hub, agent.node, Vec::new(), false);
+            }
             let (names, wait) = (vec![agent.name.clone()], Duration::ZERO);
             self.simulation.submit_command(agent.node, IdentityCommand::Create { names, wait });
         }

@@ -142,6 +142,16 @@ impl Driver {
     /// Moves `agents` to a random hub, or the whole node if `agents` is empty.
     pub(super) fn request_move(&mut self, node: usize, agents: Vec<Name>, without_old_hub: bool) {
         let hub = self.choose_item(&self.list_member_hubs());
+        self.request_move_to(hub, node, agents, without_old_hub);
+    }
+
+    pub(super) fn request_move_to(
+        &mut self,
+        hub: usize,
+        node: usize,
+        agents: Vec<Name>,
+        without_old_hub: bool,
+    ) {
         self.move_targets.push(hub);
         let invitation = self.simulation.create_invitation(hub).to_string();
         let request = MoveRequest { invitation, without_old_hub };
