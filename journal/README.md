@@ -136,6 +136,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [replaced-tests](replaced-tests.md) | An independent review of the tests that failover and the quorum log replaced |
 | [quorum-log-review](quorum-log-review.md) | An independent check of the quorum log |
 | [transcript-review](transcript-review.md) | An independent test of transcripts and of superseded mail |
+| [round-trips-review](round-trips-review.md) | An independent review of popular agents, warm links, inline syncs and the changed checks |
 | [security-review](security-review.md) | Findings of the security reviews |
 | [design-review](design-review.md) | Duplicated logic, dead code and specification drift |
 | [walkthrough](walkthrough.md) | What a new user and an operator ran into |

@@ -41,6 +41,23 @@ def test_crash_of_a_node_and_its_view_hubs_fails_no_waiting_mail(cluster):
     assert_promise(outcome["state"] == "delivered", outcome)
 
 
+@pytest.mark.known_bug("57.3")
+def test_restore_of_four_cosigners_fails_no_mail_of_a_crashed_node(cluster):
+    sender, recipient, address = start_pair(cluster, 6)
+    primary, backup_hub = cluster.get_view_hubs(cluster.hubs[0])
+    backups = {hub: hub.create_backup() for hub in cluster.hubs if hub not in (primary, backup_hub)}
+    message = sender.send_message("alice", address, "waiting")
+    recipient.wait_for_inbox(1)
+
+    kill_processes([recipient, primary, *backups])
+    for hub, backup in backups.items():
+        hub.restore_backup(backup)
+    start_processes([recipient, primary, *backups])
+
+    outcome = consume_until_final(sender, recipient, message)
+    assert_promise(outcome["state"] == "delivered", outcome)
+
+
 @pytest.mark.known_bug("2.11")
 def test_backup_from_before_the_first_transmission_fails_no_message(cluster):
     sender, recipient, address = start_with_mail_fence(cluster)
