@@ -31,9 +31,18 @@ The view change itself was not the problem: with the quorum log it takes 10 to 8
 | Paused, or without power | 440 | 540 to 620, while the second candidate still had half as many heartbeats |
 | Its return | 40 to 60 | |
 
-On processes we ran the former and the new detection at once, with 18 hubs in three areas and a load average of 138. The longest wait for the paused hub's mail fell from 2,730 to 1,120 ms, against
-550 ms without a fault. Its return then cost 2,010 ms instead of 1,150, which we did not trace. The killed hub's waits were 1,020 and 1,290 ms before, and are 1,430 and 1,200 ms; the phase in between reached 1,010 ms without any
-view change, so that run resolves nothing below half a second. This was before the changes under [What failed](#what-failed).
+On processes we used [`failover.toml`](../scenarios/failover.toml). Each cell has the longest wait of the mail from hub 0's area to that hub, and then of all mail, in ms. Runs with one number were simultaneous.
+
+| Run | Load average | No fault | Killed | Returns | Paused | Resumes |
+|---|---|---|---|---|---|---|
+| 1, former detection | 138 | 558; 1,020 | 1,020; 1,310 | 1,290; 1,640 | 2,730; 3,130 | 1,150; 1,460 |
+| 1, first version | 138 | 550; 960 | 1,430; 1,560 | 1,200; 1,310 | 1,120; 1,450 | 2,010; 2,210 |
+| 2 | 70 | 426; 887 | 863; 1,250 | 417; 831 | 1,520; 1,860 | 433; 936 |
+| 3, former detection | 52 | 313; 839 | 189; 736 | 201; 760 | 1,340; 1,750 | 140; 685 |
+| 3 | 52 | 315; 843 | 185; 725 | 217; 845 | 510; 1,010 | 142; 659 |
+| 4 | 68 | 134; 680 | 213; 683 | 634; 786 | 635; 1,080 | 177; 781 |
+
+Runs 1 and 2 miss the targets. In run 2 the suspicion came late, probably because the members' own pauses extended the probe timeout, as they should on a saturated machine. We did not trace that, or the return in run 4.
 
 ## Slow, or only busy?
 
@@ -57,6 +66,8 @@ Links are compared by their excess over the shortest round trip, so a hub that w
 | 20% or 5% of each 100 ms | 2.3 s | 1.7 s | 1,860; 216, 208 |
 | Paused for 300 of each 600 ms | 2.7 s | 3 s | 683; 277, 264 |
 | Paused for 4 of each 8 s | The first two pauses cost 440 ms each, and the others nothing. | | |
+
+`limits/slow-hub.toml` now has one view change, and its longest wait is 1.1 s instead of 27 s. Its hub is still a follower when the later faults begin.
 
 A slow follower cost nothing in the simulator. In `slow-members.toml` the p99 was 141 ms before, and 126 to 218 ms at and during the six faults of a follower. One phase in which a fault
 ended had 503 ms, which we did not explain; another run's fault-free phases ranged from 68 to 792 ms. With 20 emergency rotations a second, whose rounds and logins need the cosigners, the p99 was 332 ms without a fault, and 433, 213 and 469 ms
@@ -94,5 +105,6 @@ An open standby link does not show that the hub runs, so a routine rotation firs
 - A processor that is slow without pauses looks like load.
 - A saturated machine can starve one process much more than the others. In the tests, at a load average of 100, one idle hub lost 181 ms per second and handed over for 20 s.
 - A move to a drained or slow hub is refused. A creation that the home hub's rate limit refuses is repeated after 30 s, and its caller gets no `backpressure`.
+- After a pause both candidates propose within a millisecond, since the backup's lead delays only the other's pre-vote. The higher number wins, at no cost that we could measure.
 - Nodes learn nothing of a primary's slowness, so only the hub's own `doctor` gives the reason. A slow path between the primary and its nodes is not measured.
 - The random simulator has pauses, but no drain and no slow disk of a single hub.
