@@ -9,7 +9,7 @@ The monitors read each hub's disk after every sync, so no check relies on an ack
 is therefore that view's initial log, and both invariants are checked on it. Two clean logs at one position must be equal, which finds a wrong replay or merge at once.
 
 The ordinary seeds soon roll back a majority, after which the invariants say nothing. The quorum seeds never do. They find most removals of the log's rules within
-200 seeds ([testing](../docs/testing.md#rule-removals)). In 17,000 of them, no invariant failed because of the product.
+200 seeds ([testing](../docs/testing.md#rule-removals)). In 21,500 of them, an invariant failed once because of the product: [55.5](bugs/55.5-unreplicated-counter-empties-log.md), which is open.
 
 ## Findings
 
@@ -40,7 +40,7 @@ The ordinary seeds soon roll back a majority, after which the invariants say not
 ## What is weaker than in 0.3
 
 - A counter rises once a second instead of with each batch. If a majority is rolled back in place by less than that, nothing shows it, and a handler can run twice.
-  One of 30,000 ordinary seeds did that, with two of three hubs. The stated limit of bug 4.9 covers it, but the checker has no exemption for it.
+  One of about 40,000 ordinary seeds did that, with two of three hubs. The stated limit of bug 4.9 covers it, but the checker has no exemption for it.
 - A follower's forged position makes the proposer read from it. By staying silent it then stalls the view change, as it could in 0.3 by requesting promises
   ([7.14](bugs/7.14-dishonest-hub-or-flood.md)). In 0.3 it could also make itself the primary and install an empty log, so it gains nothing. Neither has a test.
 - A follower whose disk was full keeps an entry with a raised horizon, and its fingerprint does not show that. As the primary it fails more mail after a node's restore. This has no test.
@@ -53,6 +53,8 @@ Each occurred about once in 10,000 seeds, and none got an exemption.
 |---|---|
 | `task_ended` without a cause | A node and all its hubs were wiped ([4.9](bugs/4.9-session-log-of-a-rolled-back-majority.md)). That check does not consult the exemption for tasks. |
 | `unknown_recipient` without a cause | All hubs were wiped, and the answer preceded the report of that restore (4.10). The check looks at the later time of the failure. |
-| Mail is counted and never offered. | A node's backup holds messages whose predecessor it lacks, and their sender has finished them. Traced in one of two seeds. |
+| Mail is counted and never offered. | A node's backup holds messages whose predecessor it lacks, and their sender has finished them. Traced in one of three seeds. |
 | A second `restored` alert | A group restore followed a node's recovery and its crash. Probably the crash undid the deletion of a restore mark. |
 | An agent is missing, or a message stays pending. | Both of two hubs and a node were restored repeatedly. Not traced. |
+| An agent stays `recovering` | Its node was wiped, and hubs were removed while it moved. Not traced. |
+| `outcome_unknown` without a cause | The sender's node was wiped ten minutes into the run, and imported an incomplete entry. Not traced. |

@@ -20,6 +20,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [40.1](40.1-emptied-node-blocks-new-agents.md) An emptied node blocks new agents after any earlier restore of its group
 - [42.4](42.4-shared-clock-correction-expires-request.md) The correction of a host's slow clock expires a live request
 - [55.1](55.1-joined-group-counts-as-restored.md) A new group counts as restored if its cosigners ever were
+- [55.5](55.5-unreplicated-counter-empties-log.md) A counter that only a restored minority stored empties the session log
 - [57.3](57.3-cosigners-restore-fails-crashed-nodes-mail.md) The restore of four cosigners fails the waiting mail of a node that only crashed
 - [58.5](58.5-unread-tasks-block-the-read-one.md) Unread tasks block the task that is being read
 - [58.8](58.8-emergency-rotation-discards-lost-mail.md) A restore and an emergency rotation discard mail without a dead letter

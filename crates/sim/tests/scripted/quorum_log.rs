@@ -16,7 +16,7 @@ use crate::rollbacks::{find_view_hubs, is_restore_detected, process_message, sto
 use crate::session_log::{
     HOME, NODE, SETTLE_TIME, deliver_message, find_backup, has_reports, hold_reports,
     is_list_request, is_processed_at_most_once, list_other_hubs, lose_claim_of, start_pair,
-    take_backups,
+    take_backups, wait_for_fence,
 };
 
 pub fn keeps_promises(simulation: &Simulation) -> bool {
@@ -225,6 +225,21 @@ fn rollback_of_the_home_hub_and_three_idle_followers_is_detected() {
         &lagging_hubs,
         |_| {}
     ));
+}
+
+#[test]
+#[should_panic(expected = "bug 55.5: ")]
+fn counter_that_only_a_restored_minority_stored_empties_no_log() {
+    let (mut simulation, alice, bob) = start_pair(4);
+    let holders = [Host::Hub(0), HOME];
+    let backups = take_backups(&mut simulation, &holders);
+    [2, 3].into_iter().for_each(|hub| simulation.stop_host(Host::Hub(hub), StopKind::Kill));
+    simulation.send_message(&bob, &alice, "raises the counter");
+    simulation.run_for(SETTLE_TIME);
+    backups.iter().for_each(|(hub, backup)| simulation.restore_disk(*hub, backup));
+    simulation.stop_host(NODE, StopKind::Kill);
+    simulation.start_stopped_hosts();
+    assert_eq!(wait_for_fence(&mut simulation, &bob), 0, "bug 55.5: the group emptied its log");
 }
 
 #[test]
