@@ -33,6 +33,7 @@ A Python reader compared each concatenation and index with the expected ones. Th
 | A completed, unread task, then a rotation, kill or restore of the requester, or a rotation of the worker | Whole |
 | The same, then a restore of the worker | A reported gap after 7 s, the result, and 21 dead letters |
 | A second reader of 70 MiB after the first, on a disk of 400 MiB | Reported gaps. Eviction within a task does not follow the index, so there are many small ones. |
+| 40 tasks with 15 questions each, whose progress notes cross them, while both nodes are killed twice | Each answer reaches its question, and the notes stay in order. |
 | A repeated idempotency key; indexes within, at and beyond the end | As documented |
 
 ## Programs of 0.3
@@ -40,7 +41,8 @@ A Python reader compared each concatenation and index with the expected ones. Th
 | Tests of 0.3 | Result |
 |---|---|
 | Conformance cases for async Python, with its library and the new node | 72 of 72 pass. |
-| Conformance cases for async Python and TypeScript, the examples and MCP, with the new libraries | 9 fail, which are 5 cases. Two expect a loss that no longer happens, and one the exact list of MCP tools. One expects the worker's unread input in `claimed_count`, and one that a result is `delivered` before a handle reads it. The examples pass. |
+| Task, pool and example cases for TypeScript, with its library and the new node | 42 of 43 pass. In `test_former_attempt_does_not_settle_the_input_of_the_next` the driver exited once, for an unknown cause; 11 repetitions passed. |
+| Conformance cases for async Python and TypeScript, the examples and MCP, with the new libraries | 9 runs of 5 cases fail, and the others pass. Two expect a loss that no longer happens, and one the exact list of MCP tools. One expects the worker's unread input in `claimed_count`, and one that a result is `delivered` before a handle reads it. The examples pass. |
 
 ## Superseded mail
 
@@ -52,6 +54,7 @@ A Python reader compared each concatenation and index with the expected ones. Th
 | A restore, then an emergency rotation | The inbox's messages are dead letters. The mailbox's 200 vanish (58.8). |
 | A restore, then a retirement | The 200 are dead letters. The mailbox's 50 others reach no consumer and no dead letter; their sender still had them. |
 | 3,000 messages, a rotation of either kind, and a sender that is killed and down for 25 s | All delivered in order, with no dead letter |
+| A copy of the sender's directory sends 100 messages before the owner's return, and 100 after it | No consumer gets one, also not after `retry --skip-sender-check`. The first 100 are dead letters, except as in 58.8. |
 | 150 MiB for a disk of 100 MiB | 58.4. The first dead letters took about 45 s. After the fix, their deletion lets the hub's other copies follow at about 1 MiB/s, and the sender's new mail still waits behind those. |
 
 The reproducer of [50.1](bugs/50.1-restore-discards-held-mail.md) passes with "0 received": all 1,000 messages are dead letters. They are reported, and not yet delivered.
@@ -61,11 +64,11 @@ The reproducer of [50.1](bugs/50.1-restore-discards-held-mail.md) passes with "0
 | Directory | Result |
 |---|---|
 | `delivery`, `messaging`, `gateways` | None of the 65 shows its bug. |
-| `clients` | 36 of 39 had ended when this was written. None shows its bug. `python_large_float_stops_server` ends with a harness error, as at 8e19ad32. |
+| `clients` | 37 of 39 pass. `python_large_float_stops_server` ends with a harness error, as at 8e19ad32. So does `unread_updates_fail_result`, which is new: it waits until the library has claimed the unread updates. Without that wait it passes, with 66,000 of them. |
 
 ## Not tested
 
-A thief's forged copies on real processes, since that needs a modified node; the simulator has such cases. Crossing questions and answers, the Rust library and MCP were checked only by the existing tests and reproducers. A2A streams only by the reproducers.
+Forged copies, which need a modified node. The Rust library, MCP and A2A streams were checked only by the conformance suite and the reproducers.
 
 ## Wrong guesses
 
