@@ -188,3 +188,9 @@ Twelve tests lost a log by wiping the home hub while its backup restarted. That 
 |---|---|
 | `same_process_resumes_its_epoch_without_a_quorum` | A resumed session waited for a batch, so a node whose link broke while its hub had no majority stayed detached. |
 | `acting_primary_with_slow_syncs_delivers_without_resigning` | A primary compared its sync with the backup's timeout, which is 1 s while the backup is down. On uniformly slow disks it resigned and took over again endlessly. |
+
+## A starved primary's timeout
+
+`timeout_grows_with_a_starved_hubs_delays_and_shrinks_afterwards` isolates a primary for nine seconds almost without a break, and requires that no member replaces it.
+A primary with such a link must now hand over, and the test passed only while its surveys happened to end between two silences. It keeps its silences and its assertions,
+and the other members now report equal delays, so that only the failure detector could cause a view change.

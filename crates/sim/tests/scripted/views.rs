@@ -5,7 +5,7 @@ use std::time::Duration;
 use zoweave_protocol::Frame;
 use zoweave_protocol::federation::FederationChange;
 use zoweave_protocol::mutation::{Rule, assert_rule_is_needed};
-use zoweave_protocol::wire::view::{ViewBody, ViewRequest};
+use zoweave_protocol::wire::view::{ViewBody, ViewFrame, ViewReply, ViewRequest};
 use zoweave_sim::{FrameAction, Host, Simulation, StopKind};
 
 use crate::federation_changes::publish_change;
@@ -125,6 +125,17 @@ fn timeout_grows_with_a_starved_hubs_delays_and_shrinks_afterwards() {
         let first_view = get_view(&mut simulation);
         let hub = if is_primary { HOME } else { find_backup(&mut simulation) };
         deliver_message(&mut simulation, &bob, &bob);
+        // The others report equal delays, or the primary would hand over as the only slow member.
+        simulation.set_frame_filter(|_, _, frame| {
+            if let Frame::View(ViewFrame {
+                body: ViewBody::Reply(ViewReply::Measured { delay_ms }),
+                ..
+            }) = frame
+            {
+                *delay_ms = 2500;
+            }
+            FrameAction::Deliver
+        });
         // Unlike a pause, the hub itself cannot tell these silences from its load.
         for silence_ms in [250, 350, 600, 1000, 1500, 2500, 2500] {
             simulation.isolate_host(hub);
@@ -135,6 +146,7 @@ fn timeout_grows_with_a_starved_hubs_delays_and_shrinks_afterwards() {
         }
         assert!(!has_installed_successor(&simulation, first_view));
 
+        simulation.clear_frame_filter();
         simulation.run_for(Duration::from_mins(5));
         simulation.pause_host(hub);
         assert!(deliver_message(&mut simulation, &bob, &bob) < SECOND / 2);
