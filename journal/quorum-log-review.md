@@ -9,7 +9,7 @@ The monitors read each hub's disk after every sync, so no check relies on an ack
 is therefore that view's initial log, and both invariants are checked on it. Two clean logs at one position must be equal, which finds a wrong replay or merge at once.
 
 The ordinary seeds soon roll back a majority, after which the invariants say nothing. The quorum seeds never do. They find most removals of the log's rules within
-200 seeds ([testing](../docs/testing.md#rule-removals)). In 21,500 of them, an invariant failed once because of the product: [55.5](bugs/55.5-unreplicated-counter-empties-log.md), which is open.
+200 seeds ([testing](../docs/testing.md#rule-removals)). In 21,500 of them, an invariant failed once because of the product: [55.5](bugs/55.5-unreplicated-counter-empties-log.md), since fixed.
 
 ## Findings
 

@@ -1,6 +1,6 @@
 # 55.5 A counter that only a restored minority stored empties the session log
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -13,13 +13,17 @@ crashed then recovers, and its waiting mail fails. No handler runs twice.
 
 ## Cause
 
-A member gives its nodes the home hub's counter as soon as it stores it, although no majority may. A node returns that counter, which no member has any more, so the home hub
+A member gave its nodes the home hub's counter as soon as it stored it, although no majority might. A node returns that counter, which no member has any more, so the home hub
 records the restore of a majority. In 0.3 that only invalidated final versions. Now it also empties the log, unless enough members are trusted.
 
 ## Fix
 
-None yet. Members should give their nodes only a counter that the home hub has reported as stored by a majority.
+Members give their nodes only a counter that the home hub has reported, in `ConfirmCounter`, as stored by a majority.
 
 ## Tests
 
-`counter_that_only_a_restored_minority_stored_empties_no_log` in `crates/sim/tests/scripted/quorum_log.rs` is an expected failure. The checker has no exemption for it.
+`counter_that_only_a_restored_minority_stored_empties_no_log` in `crates/sim/tests/scripted/quorum_log.rs`.
+
+## Cost
+
+A hub with traffic exchanges ten more frames a second.

@@ -20,7 +20,6 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [40.1](40.1-emptied-node-blocks-new-agents.md) An emptied node blocks new agents after any earlier restore of its group
 - [42.4](42.4-shared-clock-correction-expires-request.md) The correction of a host's slow clock expires a live request
 - [55.1](55.1-joined-group-counts-as-restored.md) A new group counts as restored if its cosigners ever were
-- [55.5](55.5-unreplicated-counter-empties-log.md) A counter that only a restored minority stored empties the session log
 - [57.3](57.3-cosigners-restore-fails-crashed-nodes-mail.md) The restore of four cosigners fails the waiting mail of a node that only crashed
 - [58.5](58.5-unread-tasks-block-the-read-one.md) Unread tasks block the task that is being read
 - [58.8](58.8-emergency-rotation-discards-lost-mail.md) A restore and an emergency rotation discard mail without a dead letter
@@ -360,6 +359,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [55.2](55.2-restored-home-never-confirms-version.md) A group stalls if its restored home hub catches up before two restored cosigners
 - [55.3](55.3-failback-serves-outdated-notice.md) A returning home hub serves a notice that it signed while deposed
 - [55.4](55.4-leave-overtakes-transfers.md) A stopping node's `Leave` overtakes its last transfers
+- [55.5](55.5-unreplicated-counter-empties-log.md) A counter that only a restored minority stored empties the session log
 - [57.1](57.1-closed-links-keep-buffers.md) Closed links of unauthenticated clients keep their buffers
 - [58.1](58.1-chunk-fails-task.md) A large chunk or half a surrogate pair fails its task
 - [58.2](58.2-reported-attempt-is-ignored.md) Two attempts under one consumer name are concatenated

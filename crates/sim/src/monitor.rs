@@ -193,7 +193,9 @@ fn classify_frame(frame: &Frame) -> Option<Activity> {
             Activity::Transfer
         }
         Frame::View(ViewFrame { body: ViewBody::Request(request), .. }) => match request {
-            ViewRequest::ReadState | ViewRequest::StoreCounter(_) => return None,
+            ViewRequest::ReadState
+            | ViewRequest::StoreCounter(_)
+            | ViewRequest::ConfirmCounter(_) => return None,
             _ => Activity::ViewChange,
         },
         Frame::View(ViewFrame { body: ViewBody::FeedReply(reply), .. }) => match reply {

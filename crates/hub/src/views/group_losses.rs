@@ -28,6 +28,8 @@ pub(super) struct GroupLosses {
     pub min_trusted_number: u64,
     /// The highest counter of the home hub that a node has returned.
     pub returned_counter_value: u64,
+    /// The latest counter of the home hub that this process knows a majority to store. Nodes get only this.
+    pub confirmed_counter: Option<RollbackCounter>,
 }
 
 impl GroupLosses {
@@ -36,6 +38,7 @@ impl GroupLosses {
             is_restored: GROUPS_MARK.is_set(store),
             min_trusted_number: store.get(&MIN_TRUSTED_NUMBERS, &home).unwrap_or(0),
             returned_counter_value: 0,
+            confirmed_counter: None,
         }
     }
 }
@@ -61,6 +64,13 @@ impl Member {
         if number > self.losses.min_trusted_number && number <= self.compute_max_number(context) {
             self.losses.min_trusted_number = number;
             context.io.store.put(&MIN_TRUSTED_NUMBERS, &self.group.home, &number);
+        }
+    }
+
+    pub fn confirm_counter(&mut self, context: &mut Context, counter: RollbackCounter) {
+        self.store_counter(context, counter);
+        if self.voter.votes.rollback_counter == Some(counter) {
+            self.losses.confirmed_counter = Some(counter);
         }
     }
 

@@ -418,6 +418,11 @@ impl Member {
             ViewRequest::ReadState => Decision::Reply(self.describe_state()),
             ViewRequest::CatchUp => Decision::Reply(self.serve_catch_up()),
             ViewRequest::StoreCounter(counter) => self.store_counter(context, counter).into(),
+            ViewRequest::ConfirmCounter(_) if peer != self.group.home => Decision::Refuse,
+            ViewRequest::ConfirmCounter(counter) => {
+                self.confirm_counter(context, counter);
+                true.into()
+            }
             ViewRequest::PreVote => {
                 self.decide_pre_vote(context, peer, inbound.received_at, status)
             }

@@ -180,10 +180,10 @@ impl Views {
         self.members.get(&home).map_or(0, |member| member.losses.min_trusted_number)
     }
 
-    /// Lists the rollback counter of each group's home hub, as this hub stores it.
+    /// Lists the rollback counter of each group's home hub, that a majority is known to store.
     pub fn list_counters(&self) -> impl Iterator<Item = (HubId, RollbackCounter)> {
         let members = self.members.iter();
-        members.filter_map(|(&home, member)| Some((home, member.voter.votes.rollback_counter?)))
+        members.filter_map(|(&home, member)| Some((home, member.losses.confirmed_counter?)))
     }
 
     /// Takes the counters that a node received before its link closed.

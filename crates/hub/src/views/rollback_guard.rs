@@ -108,7 +108,8 @@ impl Views {
             .replication
             .take_if(|(_, replica_count)| own.is_majority(own_count + *replica_count))
         {
-            own.store_counter(context, counter);
+            own.confirm_counter(context, counter);
+            own.broadcast_request(context, Purpose::Counter, ViewRequest::ConfirmCounter(counter));
         }
         if guard.next_timeout().is_some_and(|time| time <= now) {
             guard.stored.value += 1;

@@ -109,6 +109,8 @@ pub enum ViewRequest {
     ExtendTimeout {
         timeout_ms: u32,
     },
+    /// A majority stores this counter, so its loss shows that a majority was restored.
+    ConfirmCounter(RollbackCounter),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

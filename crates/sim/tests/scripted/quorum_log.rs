@@ -228,7 +228,6 @@ fn rollback_of_the_home_hub_and_three_idle_followers_is_detected() {
 }
 
 #[test]
-#[should_panic(expected = "bug 55.5: ")]
 fn counter_that_only_a_restored_minority_stored_empties_no_log() {
     let (mut simulation, alice, bob) = start_pair(4);
     let holders = [Host::Hub(0), HOME];
@@ -239,7 +238,7 @@ fn counter_that_only_a_restored_minority_stored_empties_no_log() {
     backups.iter().for_each(|(hub, backup)| simulation.restore_disk(*hub, backup));
     simulation.stop_host(NODE, StopKind::Kill);
     simulation.start_stopped_hosts();
-    assert_eq!(wait_for_fence(&mut simulation, &bob), 0, "bug 55.5: the group emptied its log");
+    assert_eq!(wait_for_fence(&mut simulation, &bob), 0, "the group emptied its log");
 }
 
 #[test]
