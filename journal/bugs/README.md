@@ -366,3 +366,4 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [58.3](58.3-command-exits-at-restart.md) `task open --wait` exits when the worker restarts
 - [58.4](58.4-deleted-dead-letters-keep-space.md) Deleted unverified dead letters block their sender's later mail
 - [58.6](58.6-invalid-index-fails-other-tasks.md) One invalid index fails the reads of all tasks
+- [59.1](59.1-finished-message-waits-behind-gap.md) A restored inbox counts a finished message that it never offers

@@ -242,6 +242,7 @@ impl Inbox {
 
     pub fn handle_recovery(&mut self, services: &mut Services, agent: AgentId) {
         self.backlog.unreported_releases.discard_markers(agent);
+        self.backlog.gaps.add_agent_candidates(agent);
         self.backlog.fail_claimed_messages(services, agent);
     }
 

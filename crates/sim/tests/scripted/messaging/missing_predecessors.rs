@@ -141,3 +141,57 @@ fn messages_that_fail_on_arrival_block_no_later_one() {
 
     assert_eq!(list_handled_payloads(&simulation, 1), ["900"]);
 }
+
+/// Bob's node stores a message whose predecessor is missing, and `fork_state` is called. After a
+/// later state has failed the predecessor and delivered the message, `revert_state` is called.
+fn check_finished_message_behind_gap<T>(
+    fork_state: impl FnOnce(&mut Simulation) -> T,
+    revert_state: impl FnOnce(&mut Simulation, T),
+) {
+    let (mut simulation, alice, bob) = start_pair();
+    lose_transfers(&mut simulation, BOB_NODE, EnvelopeKind::Message, |index| index != 1);
+    let request = SendRequest::new(bob.address.clone(), "canceled");
+    let predecessor = call_send(&mut simulation, &alice, request).unwrap();
+    let message = simulation.send_message(&alice, &bob, "delivered");
+    simulation.run_for(SETTLE_TIME);
+    let state = fork_state(&mut simulation);
+    simulation.call_node::<Vec<Outcome>>(alice.node, OutboxCommand::Cancel(predecessor.key()));
+    simulation.run_for(SETTLE_TIME);
+    simulation.clear_frame_filter();
+    simulation.assert_delivered(message);
+    simulation.run_for(20 * SECOND);
+
+    revert_state(&mut simulation, state);
+    simulation.run_for(30 * SECOND);
+
+    assert_eq!(simulation.get_agent_info(&bob).fence, 1);
+    assert_eq!(simulation.check_held_mail(&[alice, bob]), Ok(()));
+    assert!(list_dead_letters(&mut simulation, 1).is_empty());
+    simulation.check_promises().unwrap();
+}
+
+#[test]
+fn restored_inbox_does_not_count_a_finished_message_behind_a_gap() {
+    check_finished_message_behind_gap(
+        |simulation| simulation.take_backup(BOB_NODE),
+        |simulation, backup| simulation.restore_host(BOB_NODE, &backup),
+    );
+}
+
+#[test]
+fn inbox_that_recovers_without_a_restart_does_not_count_a_finished_message_behind_a_gap() {
+    check_finished_message_behind_gap(
+        |simulation| {
+            let backup = simulation.take_backup(BOB_NODE);
+            let clone = Host::Node(simulation.clone_node(1, &backup, true));
+            simulation.pause_host(BOB_NODE);
+            simulation.run_for(30 * SECOND);
+            simulation.start_host(clone);
+            clone
+        },
+        |simulation, clone| {
+            simulation.stop_host(clone, StopKind::Graceful);
+            simulation.resume_host(BOB_NODE);
+        },
+    );
+}

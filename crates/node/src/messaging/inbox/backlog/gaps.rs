@@ -37,6 +37,15 @@ impl Gaps {
         self.continue_search(key, 0);
     }
 
+    /// Makes candidates of all messages of `agent` that await a predecessor.
+    pub fn add_agent_candidates(&mut self, agent: AgentId) {
+        for (&(_, sender), successors) in self.successors.iter().filter(|(pair, _)| pair.0 == agent)
+        {
+            let keys = successors.iter().map(|&(_, id)| (InboxKey { agent, sender, id }, 0));
+            self.candidates.entry(agent).or_default().extend(keys);
+        }
+    }
+
     /// Makes a candidate of a message that has had `search_count` incomplete searches.
     pub(super) fn continue_search(&mut self, key: InboxKey, search_count: u32) {
         self.candidates.entry(key.agent).or_default().push((key, search_count));

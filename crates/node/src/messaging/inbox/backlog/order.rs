@@ -10,7 +10,7 @@
 
 use zoweave_protocol::content::Disposition;
 use zoweave_protocol::expiry_chain::ExpiryChain;
-use zoweave_protocol::{MessageId, Timestamp};
+use zoweave_protocol::{FailureReason, MessageId, Timestamp};
 use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::Backlog;
@@ -26,6 +26,7 @@ use crate::messaging::services::Services;
 const MAX_SKIPPED_PREDECESSOR_COUNT: usize = 8;
 /// Ends a cycle of links. After it, the sender is asked to name another predecessor.
 const MAX_SEARCH_COUNT: u32 = 512;
+const JOB: Job = Job("ordinals");
 
 /// The nearest earlier message that is missing, or has a gap before it.
 #[derive(Clone, Copy)]
@@ -102,7 +103,7 @@ impl Backlog {
         let agents = self.gaps.iter_candidate_agents();
         for agent in agents.filter(|agent| services.is_active(*agent)).collect::<Vec<_>>() {
             while self.gaps.retain_agent(agent) {
-                if !services.context.io.budget.try_charge(Job("ordinals"), Cost::of_rows(3)) {
+                if !services.context.io.budget.try_charge(JOB, Cost::of_rows(3)) {
                     return;
                 }
                 if let Some((key, search_count)) = self.gaps.pop_candidate(agent)
@@ -111,8 +112,27 @@ impl Backlog {
                 {
                     let link = message.link;
                     self.continue_linking(services, key, &mut message, link, search_count);
+                    self.fail_if_claim_is_lost(services, key, message);
                 }
             }
+        }
+    }
+
+    /// Fails a `message` behind a gap that an erased state may have finished. Its sender may have
+    /// that outcome, and then sends no copy that closes the gap, so no claim would check it.
+    fn fail_if_claim_is_lost(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        message: InboxMessage,
+    ) {
+        if message.link.predecessor.is_some()
+            && message.state == State::Queued
+            && let Some(reason @ FailureReason::OutcomeUnknown) =
+                self.find_failure_reason(services, key, &message)
+        {
+            services.context.io.budget.charge(JOB, Cost::of_rows(8));
+            self.fail_message(services, key, message, reason);
         }
     }
 
