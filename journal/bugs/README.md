@@ -367,3 +367,4 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [58.4](58.4-deleted-dead-letters-keep-space.md) Deleted unverified dead letters block their sender's later mail
 - [58.6](58.6-invalid-index-fails-other-tasks.md) One invalid index fails the reads of all tasks
 - [59.1](59.1-finished-message-waits-behind-gap.md) A restored inbox counts a finished message that it never offers
+- [59.2](59.2-pre-vote-restarts-before-far-reply.md) A group with a round trip of over 1 s starts no view after a cold start

@@ -260,7 +260,9 @@ impl Member {
                 proposal.has_refusal
                     || (self.is_majority(proposal.voters.len() + 1)
                         && !self.has_trusted_voters(proposal)
-                        && self.wakeup.poll_deadline(context, start + *SUSPICION_TIMEOUTS.start()))
+                        && self
+                            .wakeup
+                            .poll_deadline(context, start + self.compute_pre_vote_timeout(context)))
             }
             // Starting over can overcome a refusal, but finds no faster voter.
             Phase::Promise => {
@@ -281,6 +283,14 @@ impl Member {
             Phase::ClearLog => false,
         };
         is_stuck && self.wakeup.poll_deadline(context, start + RETRY_DELAY)
+    }
+
+    /// Starting over discards the replies in transit, so the timeout covers each awaited member's round trip.
+    fn compute_pre_vote_timeout(&self, context: &Context) -> Duration {
+        let awaited_members = self.requests.list_peers([Purpose::Proposal]).into_iter();
+        let round_trip = awaited_members.map(|hub| get_round_trip(context, hub)).max();
+        (4 * round_trip.unwrap_or_default())
+            .clamp(*SUSPICION_TIMEOUTS.start(), *SUSPICION_TIMEOUTS.end())
     }
 
     fn poll_pre_votes(&mut self, context: &mut Context, proposal: &Proposal) -> bool {

@@ -258,3 +258,20 @@ fn recovered_node_imports_no_unconfirmed_report() {
         keeps_promises(&simulation)
     });
 }
+
+/// No member is trusted after its start, so a view needs the pre-vote of each one.
+#[test]
+fn group_starts_a_view_after_a_cold_start_although_a_round_trip_exceeds_a_second() {
+    let (mut simulation, alice, bob) = start_pair(4);
+    let hubs = [0, 1, 2, 3].map(Host::Hub);
+    for (first, second) in [(hubs[0], hubs[2]), (hubs[1], hubs[3])] {
+        simulation.add_round_trip(first, second, Duration::from_millis(1400));
+    }
+    hubs.iter().for_each(|&hub| simulation.stop_host(hub, StopKind::Kill));
+
+    simulation.start_stopped_hosts();
+
+    let message = simulation.send_message(&alice, &bob, "after the cold start");
+    simulation.assert_delivered(message);
+    simulation.check_promises().unwrap();
+}
