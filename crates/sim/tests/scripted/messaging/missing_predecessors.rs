@@ -159,7 +159,7 @@ fn check_finished_message_behind_gap<T>(
     simulation.run_for(SETTLE_TIME);
     simulation.clear_frame_filter();
     simulation.assert_delivered(message);
-    simulation.run_for(20 * SECOND);
+    simulation.run_for(5 * SECOND);
 
     revert_state(&mut simulation, state);
     simulation.run_for(30 * SECOND);
@@ -184,8 +184,11 @@ fn inbox_that_recovers_without_a_restart_does_not_count_a_finished_message_behin
         |simulation| {
             let backup = simulation.take_backup(BOB_NODE);
             let clone = Host::Node(simulation.clone_node(1, &backup, true));
+            // A pause of over 30 s would restart the node.
             simulation.pause_host(BOB_NODE);
-            simulation.run_for(30 * SECOND);
+            simulation.hosts().for_each(|host| simulation.cut_links(BOB_NODE, host));
+            simulation.run_for(SECOND);
+            lose_transfers(simulation, clone, EnvelopeKind::Message, |_| true);
             simulation.start_host(clone);
             clone
         },
