@@ -12,11 +12,25 @@ One fix was withdrawn, and is in the history only: `15d92a09` for [7.13](bugs/7.
 
 ## Failing seeds
 
-At `d19ebc0c`, 7 of 15,000 plain seeds failed, through bugs 41.1 to 41.4. At `fade0641`, 1 of 12,800 plain seeds failed (24.5), and 11 of 8,050 seeds of the scenarios (24.3, 24.4, and nine that pass with the fix of 26.3).
+At `caeffa21`, 10 of 50,000 new seeds failed. A seed replays only while the machines and the simulator are unchanged. None got an exemption, and the sweep was not repeated after the fixes of 59.1 and 59.2.
 
-On 0.2, at `a2d012f9`, 2 of 200,000 seeds failed. A seed replays only while the machines and the simulator are unchanged.
-Seed 305004653 was bug [4.12](bugs/4.12-failing-simulator-seeds.md).
-In seed 308203216 (P3), the node, the primary and the backup were all restored to within their last counters, which is the case of [4.2](bugs/4.2-report-confirmed-before-its-counter.md).
+| Kind | First seed | Count | Failed |
+|---|--:|--:|--:|
+| Plain | 600000000 | 35,000 | 2 |
+| Scenarios | 1000000100000 | 7,500 | 1 |
+| Quorum log | 2000000100000 | 7,500 | 7 |
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 2000000104239 | An agent stays `attaching`. | [59.2](bugs/59.2-pre-vote-restarts-before-far-reply.md), fixed since |
+| 600031781 | An agent stays `attaching`. | Partly traced. The fault `prevent_failover` outlasts the healing and keeps the node from an acting primary. Why the home hub does not fail back is not traced. |
+| 1000000104600 | `outcome_unknown` without a cause | Probably the remainder of [33.6](bugs/33.6-expired-import-fails-retry.md), but without `retry`: a restored sender accepted an expired idempotency key before its recovery, and the recipient had recovered too. |
+| 2000000104246 | A second `restored` alert | [59.3](bugs/59.3-restart-repeats-recovery.md), open |
+| 2000000102456, 2000000104425, 2000000105507, 2000000106112 | A false alert of a group restore | They match [55.1](bugs/55.1-joined-group-counts-as-restored.md), open: after a change of the federation, three cosigners reported earlier restores. Those were under a minute old, so the fix that its file proposes would not help. |
+| 2000000105221 | The same alert | Not traced. It also followed restores and a change of the federation. |
+| 600010154 | A handler started before a majority stored its claim. | The checker's error, not fixed. Both members had stored a horizon that covers the claim, but it also requires the digest in a batch, from which a flood of claims had displaced it. |
+
+No seed of this sweep failed `NoSilentLoss`. An earlier one was [59.1](bugs/59.1-finished-message-waits-behind-gap.md), and [the review of the quorum log](quorum-log-review.md#seeds-that-still-fail) lists other earlier failures.
 
 ## Checks to repeat
 

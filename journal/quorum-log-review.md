@@ -53,7 +53,7 @@ Each occurred about once in 10,000 seeds, and none got an exemption.
 |---|---|
 | `task_ended` without a cause | A node and all its hubs were wiped ([4.9](bugs/4.9-session-log-of-a-rolled-back-majority.md)). That check does not consult the exemption for tasks. |
 | `unknown_recipient` without a cause | All hubs were wiped, and the answer preceded the report of that restore (4.10). The check looks at the later time of the failure. |
-| Mail is counted and never offered. | A node's backup holds messages whose predecessor it lacks, and their sender has finished them. Traced in one of three seeds. |
+| Mail is counted and never offered. | A node's backup holds messages whose predecessor it lacks, and their sender has finished them. Traced in one of three seeds, and fixed as [59.1](bugs/59.1-finished-message-waits-behind-gap.md). |
 | A second `restored` alert | A group restore followed a node's recovery and its crash. Probably the crash undid the deletion of a restore mark. |
 | An agent is missing, or a message stays pending. | Both of two hubs and a node were restored repeatedly. Not traced. |
 | An agent stays `recovering` | Its node was wiped, and hubs were removed while it moved. Not traced. |

@@ -23,6 +23,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [57.3](57.3-cosigners-restore-fails-crashed-nodes-mail.md) The restore of four cosigners fails the waiting mail of a node that only crashed
 - [58.5](58.5-unread-tasks-block-the-read-one.md) Unread tasks block the task that is being read
 - [58.8](58.8-emergency-rotation-discards-lost-mail.md) A restore and an emergency rotation discard mail without a dead letter
+- [59.3](59.3-restart-repeats-recovery.md) A restart repeats the recovery of an agent that awaits a bound on its lost rotations
 
 ## Partly fixed
 

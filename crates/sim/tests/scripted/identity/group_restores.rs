@@ -159,6 +159,27 @@ fn rollback_of_all_signers_that_leaves_no_evidence_is_detected() {
 }
 
 #[test]
+#[should_panic(expected = "bug 59.3: ")]
+fn restart_repeats_no_recovery_of_an_agent_that_awaits_a_bound() {
+    let (mut simulation, alice, node_backup) = start_with_stopped_owner(3);
+    let backups = take_backups(&mut simulation, &[0, 1, 2], true);
+    restore_together(&mut simulation, &backups);
+    simulation.restore_host(NODE, &node_backup.with_restore_mark());
+    simulation.run_for(WAIT);
+    let count_alerts = |simulation: &Simulation| {
+        let alerts = simulation.history().list_alerts().into_iter();
+        alerts.filter(|(host, alert)| (*host, alert.kind) == (NODE, AlertKind::Restored)).count()
+    };
+    assert!(simulation.get_agent_info(&alice).wait_reason.unwrap().contains("--lost-rotations"));
+    assert_eq!(count_alerts(&simulation), 1);
+
+    simulation.restart_host(NODE, StopKind::Kill);
+    simulation.run_for(WAIT);
+
+    assert_eq!(count_alerts(&simulation), 1, "bug 59.3: the node reports a second restore");
+}
+
+#[test]
 fn restored_owner_needs_a_bound_on_its_lost_rotations() {
     let (mut simulation, alice, node_backup) = start_with_stopped_owner(3);
     let bob = simulation.create_agent(1, "bob");
