@@ -227,10 +227,10 @@ fn slow_primary_is_replaced_until_it_has_been_healthy() {
         println!("{fault:?}: replaced after {:?}", group.simulation.now().duration_since(start));
         group.measure_longest_wait(2 * SECOND);
         let view = group.get_view(5);
-        assert!(group.measure_longest_wait(13 * SECOND) <= NORMAL_WAIT, "{fault:?}");
+        assert!(group.measure_longest_wait(30 * SECOND) <= NORMAL_WAIT, "{fault:?}");
 
         group.set_fault(HOME, fault, false);
-        group.simulation.run_for(5 * SECOND);
+        group.measure_longest_wait(5 * SECOND);
         assert_eq!(group.get_view(5), view, "{fault:?}");
         let expected = match fault {
             Fault::SlowDisk(_) => "disk",
@@ -373,7 +373,7 @@ fn distant_home_hub_stays_the_primary_and_a_longer_path_is_accepted() {
             .for_each(|hub| simulation.add_round_trip(Host::Hub(HOME), Host::Hub(hub), SECOND / 5))
     });
     let view = group.get_view(5);
-    group.measure_longest_wait(5 * SECOND);
+    group.measure_longest_wait(20 * SECOND);
     assert_eq!((group.get_view(5), group.find_primary(5)), (view, HOME));
 
     group.set_fault(HOME, Fault::SlowLinks(SECOND / 5), true);
@@ -396,8 +396,7 @@ fn drained_hub_takes_no_group_back_until_it_is_undrained() {
     assert_ne!(group.find_primary(HOME), backup);
 
     group.simulation.restart_host(Host::Hub(HOME), StopKind::Kill);
-    assert!(group.measure_longest_wait(2 * SECOND) <= NORMAL_WAIT);
-    group.simulation.run_for(20 * SECOND);
+    assert!(group.measure_longest_wait(20 * SECOND) <= NORMAL_WAIT);
     assert_eq!(group.get_view(HOME), view);
     assert!(group.simulation.get_hub_status(HOME).is_current_in_all_groups());
     assert!(group.find_warning(HOME, "drain").is_some());
