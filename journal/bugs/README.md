@@ -369,3 +369,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [58.6](58.6-invalid-index-fails-other-tasks.md) One invalid index fails the reads of all tasks
 - [59.1](59.1-finished-message-waits-behind-gap.md) A restored inbox counts a finished message that it never offers
 - [59.2](59.2-pre-vote-restarts-before-far-reply.md) A group with a round trip of over 1 s starts no view after a cold start
+- [60.1](60.1-cold-start-during-drain-withholds-notices.md) A cold start during a drain withholds the notices of attached agents
+- [60.2](60.2-drained-hub-does-not-add-lost-agent.md) A drained hub does not add an agent that its group has lost
+- [60.3](60.3-drained-group-of-two-serves-nobody.md) A group that shrinks to two during a drain attaches no agent
+- [60.4](60.4-waiting-rotation-hides-restore-reason.md) A waiting rotation hides the need for `--lost-rotations`

@@ -94,7 +94,10 @@ impl Member {
     }
 
     pub fn can_be_primary(&self, context: &Context) -> bool {
-        self.roles.eligibility == Eligibility::default() && !context.io.store.is_disk_full()
+        let Eligibility { is_clock_wrong, is_drained } = self.roles.eligibility;
+        // A group can shrink to two members during a drain, and then only its home hub can serve it.
+        let is_drained = is_drained && self.group.cosigners.len() > 1;
+        !is_clock_wrong && !is_drained && !context.io.store.is_disk_full()
     }
 
     pub fn must_resign(&self, context: &Context) -> bool {

@@ -103,7 +103,12 @@ impl<'a> Agent<'a> {
         } else if controller.lacks_secret && self.is_attached() {
             Some("an unfinished rotation needs the rotation secret; supply it with `zoweave agent recover`".to_owned())
         } else if self.session.is_awaiting_notice()
-            || controller.needs_home_hub() && links.get_acting_primary(home).is_some()
+            || controller.needs_home_hub()
+                && links.get_acting_primary(home).is_some()
+                && !matches!(
+                    self.session.owner_proof_state,
+                    Some(OwnerProofState::MissingSecret | OwnerProofState::MissingRotationBound)
+                )
         {
             Some("only the home hub can sign a notice for a new key, and it is away; wait for it, or move the agent".to_owned())
         } else if self.is_attached() && controller.resealing != ResealingState::Complete {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::wire::session::{LoginReply, Verdict};
 use zoweave_protocol::{AgentId, HubId, Instant};
+use zoweave_runtime::LinkId;
 
 use super::Identity;
 use super::sessions::{LOGIN_RETRY_DELAY, LoginDraft};
@@ -17,12 +18,24 @@ use crate::links::Links;
 /// A rotation that can wait is signed only this soon after the home hub has completed a round.
 const EVIDENCE_LIFETIME: Duration = Duration::from_secs(2);
 
-/// By home hub.
+/// Paces the enrollments of agents that have no new key.
+const RENEWAL_BATCH_SIZE: usize = 128;
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(250);
+
 #[derive(Default)]
-pub(super) struct Enrollments(HashMap<HubId, HomeHub>);
+pub(super) struct Enrollments {
+    home_hubs: HashMap<HubId, HomeHub>,
+    /// After a cold start, the home hub withholds an agent's notice until the agent has logged in there.
+    queued_agents: HashSet<AgentId>,
+    next_renewal_time: Instant,
+    /// The first sequence number that the home hub lacks, for each enrollment to be repeated.
+    missing_events: HashMap<AgentId, u32>,
+}
 
 #[derive(Default)]
 struct HomeHub {
+    /// The latest standby link.
+    link: Option<LinkId>,
     signs_until: Instant,
     /// Their rotations wait for evidence that the hub signs notices.
     waiting_agents: HashSet<AgentId>,
@@ -35,7 +48,7 @@ impl Enrollments {
         if links.get_acting_primary(home).is_none() {
             return true;
         }
-        let hub = self.0.entry(home).or_default();
+        let hub = self.home_hubs.entry(home).or_default();
         let is_signing = now < hub.signs_until && links.get_home_standby_link(home).is_some();
         if !is_signing {
             hub.waiting_agents.insert(id);
@@ -44,13 +57,14 @@ impl Enrollments {
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
-        let hubs = self.0.values().filter(|hub| !hub.waiting_agents.is_empty());
-        hubs.map(|hub| hub.next_probe_time).min()
+        let hubs = self.home_hubs.values().filter(|hub| !hub.waiting_agents.is_empty());
+        let renewal_time = (!self.queued_agents.is_empty()).then_some(self.next_renewal_time);
+        hubs.map(|hub| hub.next_probe_time).chain(renewal_time).min()
     }
 }
 
 impl Identity {
-    /// Returns the enrollments that accompany `logins`, and those that are due to probe a home hub.
+    /// Returns the enrollments that accompany `logins`, and those that are due to probe a home hub or to renew a notice.
     pub(super) fn draft_enrollments(
         &mut self,
         context: &Context,
@@ -61,9 +75,11 @@ impl Identity {
             !self.keys[id].is_tip_acknowledged() || self.sessions[id].is_awaiting_notice()
         };
         let attaches = logins.iter().filter(|login| login.is_attach());
-        let mut agents = Vec::from_iter(attaches.map(|login| login.id).filter(lacks_notice));
+        let (mut agents, noticed_agents): (Vec<_>, _) =
+            attaches.map(|login| login.id).partition(lacks_notice);
         let now = context.io.now.monotonic;
-        for (&home, hub) in &mut self.enrollments.0 {
+        self.queue_renewals(links, noticed_agents, now);
+        for (&home, hub) in &mut self.enrollments.home_hubs {
             if hub.waiting_agents.is_empty() || now < hub.next_probe_time {
                 continue;
             }
@@ -75,22 +91,82 @@ impl Identity {
             });
             agents.extend(hub.waiting_agents.first());
         }
+        agents.extend(self.pop_due_renewals(now));
+        let missing_events = std::mem::take(&mut self.enrollments.missing_events);
+        agents.extend(missing_events.keys());
         let draft_enrollment = |id| {
-            let link = links.get_home_standby_link(self.keys[id].witness_group())?;
-            Some(LoginDraft::for_enrollment(link, &self.keys[id]))
+            let controller = self.keys.get(id)?;
+            let link = links.get_home_standby_link(controller.witness_group())?;
+            Some(LoginDraft::for_enrollment(link, controller, missing_events.get(&id).copied()))
         };
         agents.into_iter().filter_map(draft_enrollment).collect()
     }
 
-    /// Any other verdict than `Available` is left to the login at the primary.
+    /// Queues `attaching_agents`, the agents with overdue notices, and all agents of a home hub with a
+    /// new standby link, since that hub may have restarted.
+    fn queue_renewals(&mut self, links: &Links, attaching_agents: Vec<AgentId>, now: Instant) {
+        let Enrollments { home_hubs, queued_agents, next_renewal_time, .. } = &mut self.enrollments;
+        let was_empty = queued_agents.is_empty();
+        for (home, link) in links.list_home_standby_links() {
+            if home_hubs.entry(home).or_default().link.replace(link) != Some(link) {
+                let members = self.keys.iter().filter(|keys| keys.witness_group() == home);
+                queued_agents.extend(members.map(|controller| controller.id()));
+            }
+        }
+        let has_link = |&id: &AgentId| {
+            self.keys.get(id).is_some_and(|controller| {
+                links.get_home_standby_link(controller.witness_group()).is_some()
+            })
+        };
+        let overdue_agents = self.sessions.take_overdue_agents();
+        queued_agents.extend(attaching_agents.into_iter().chain(overdue_agents).filter(has_link));
+        // A hub that has only restarted takes its group back meanwhile.
+        if was_empty {
+            *next_renewal_time = now + LOGIN_RETRY_DELAY;
+        }
+    }
+
+    fn pop_due_renewals(&mut self, now: Instant) -> Vec<AgentId> {
+        let Enrollments { queued_agents, next_renewal_time, .. } = &mut self.enrollments;
+        if queued_agents.is_empty() || now < *next_renewal_time {
+            return Vec::new();
+        }
+        let first_index = queued_agents.len().saturating_sub(RENEWAL_BATCH_SIZE);
+        // An acting primary holds the login of an agent that its group has lost.
+        let is_active = |&id: &AgentId| {
+            self.keys.get(id).is_some()
+                && (self.sessions[id].attachment().is_some() || self.sessions[id].is_logging_in())
+        };
+        // A reply shortens this delay.
+        *next_renewal_time = now + LOGIN_RETRY_DELAY;
+        let agents = Vec::from_iter(queued_agents.drain(first_index..).filter(is_active));
+        if agents.is_empty() {
+            *next_renewal_time = now + RENEWAL_INTERVAL;
+        }
+        agents
+    }
+
+    /// Any other verdict than `Available` and `NeedEvents` is left to the login at the primary.
     pub(crate) fn handle_enrollment_replies(
         &mut self,
         context: &Context,
         home: HubId,
         replies: &[LoginReply],
     ) {
+        let Enrollments { next_renewal_time, missing_events, .. } = &mut self.enrollments;
+        *next_renewal_time = (*next_renewal_time).min(context.io.now.monotonic + RENEWAL_INTERVAL);
+        for reply in replies {
+            if let Verdict::NeedEvents { first_sequence_number } = reply.verdict
+                && self.keys.get(reply.agent).is_some_and(|controller| {
+                    controller.witness_group() == home
+                        && first_sequence_number <= controller.tip().sequence_number
+                })
+            {
+                missing_events.insert(reply.agent, first_sequence_number);
+            }
+        }
         if replies.iter().any(|reply| reply.verdict == Verdict::Available) {
-            let hub = self.enrollments.0.entry(home).or_default();
+            let hub = self.enrollments.home_hubs.entry(home).or_default();
             (hub.signs_until, hub.next_probe_time) =
                 (context.io.now.monotonic + EVIDENCE_LIFETIME, Instant(0));
             hub.waiting_agents.drain(..).for_each(|id| self.sessions.schedule(id));

@@ -59,12 +59,13 @@ impl Links {
         Some(JoinedLink { link: standby.link?, binding: standby.binding? })
     }
 
+    pub(crate) fn list_home_standby_links(&self) -> impl Iterator<Item = (HubId, LinkId)> {
+        self.groups.keys().filter_map(|&home| Some((home, self.get_home_standby_link(home)?.link)))
+    }
+
     /// The inverse of [`Self::get_home_standby_link`].
     pub(crate) fn find_standby_home(&self, link: LinkId) -> Option<HubId> {
-        let has_link = |home: &HubId| {
-            self.get_home_standby_link(*home).is_some_and(|joined| joined.link == link)
-        };
-        self.groups.keys().copied().find(has_link)
+        self.list_home_standby_links().find(|&(_, joined)| joined == link).map(|(home, _)| home)
     }
 
     /// Returns a joined standby link to another hub than that of the lookup link.

@@ -81,11 +81,22 @@ impl Simulation {
     #[track_caller]
     pub fn call_hub(&mut self, hub: usize, command: zoweave_hub::Command) -> zoweave_hub::Reply {
         assert!(self.is_running(Host::Hub(hub)), "hub {hub} is not running");
+        let request = self.submit_hub_command(hub, command);
+        self.wait_until(|simulation| simulation.hub_replies.contains_key(&request));
+        self.hub_replies.remove(&request).flatten().expect("the hub is running")
+    }
+
+    /// The drain outlasts restarts and restores. A running hub applies it in its next step.
+    pub fn set_drained(&mut self, hub: usize, is_drained: bool) {
+        self.hub_config_mut(hub).is_drained = is_drained;
+        self.submit_hub_command(hub, zoweave_hub::Command::SetDrained(is_drained));
+    }
+
+    fn submit_hub_command(&mut self, hub: usize, command: zoweave_hub::Command) -> RequestId {
         self.request_count += 1;
         let request = RequestId(self.request_count);
         self.hubs[hub].submit_command(&mut self.world, request, command);
-        self.wait_until(|simulation| simulation.hub_replies.contains_key(&request));
-        self.hub_replies.remove(&request).flatten().expect("the hub is running")
+        request
     }
 
     #[track_caller]

@@ -29,6 +29,8 @@ pub struct LoginDraft {
     tip: Tip,
     intent: Intent,
     key: SigningKey,
+    /// The first event that the home hub has asked an enrollment for.
+    first_event: Option<u32>,
     /// Signs the owner proof of an attach.
     pub owner_key: Option<SigningKey>,
     /// Applies without an `owner_key`.
@@ -36,7 +38,11 @@ pub struct LoginDraft {
 }
 
 impl LoginDraft {
-    pub fn for_enrollment(link: JoinedLink, controller: &Controller) -> Self {
+    pub fn for_enrollment(
+        link: JoinedLink,
+        controller: &Controller,
+        first_event: Option<u32>,
+    ) -> Self {
         let registration = controller.registration().clone();
         Self {
             id: controller.id(),
@@ -44,6 +50,7 @@ impl LoginDraft {
             tip: controller.tip(),
             intent: Intent::Enroll { registration, owner_proof: None },
             key: controller.signing_key().clone(),
+            first_event,
             owner_key: None,
             owner_proof: None,
         }
@@ -83,6 +90,7 @@ impl Sessions {
     ) -> Option<LoginDraft> {
         let link = links.get_joined_link(self[id].slot?)?;
         matches!(self[id].state, State::Detached).then_some(LoginDraft {
+            first_event: None,
             id,
             link,
             tip,
@@ -111,10 +119,13 @@ impl Sessions {
             let number = self.allocate_login_number();
             let (session, last) = (&mut self.sessions[&id], tip.sequence_number);
             let unacknowledged = (!keys[id].is_tip_acknowledged()).then_some(last);
-            let events = (session.first_login_event.take().or(unacknowledged))
+            let is_enrollment = matches!(intent, Intent::Enroll { .. });
+            let first_event =
+                if is_enrollment { draft.first_event } else { session.first_login_event.take() };
+            let events = (first_event.or(unacknowledged))
                 .map(|first| keys[id].read_events(&context.io.store, first..=last, MAX_EVENT_COUNT))
                 .unwrap_or_default();
-            if !matches!(intent, Intent::Enroll { .. }) {
+            if !is_enrollment {
                 let is_notice_retry = session.is_awaiting_notice();
                 session.state = State::LoggingIn(SentLogin { link, number, tip, is_notice_retry });
                 self.timers.set(Timer::Login(id), context.io.now.monotonic + LOGIN_TIMEOUT);

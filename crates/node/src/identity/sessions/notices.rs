@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::RngExt;
 use zoweave_protocol::wire::session::LinkBatches;
 use zoweave_protocol::wire::{EarlyFrame, SessionFrame};
-use zoweave_protocol::{Epoch, Notice, NoticeError, Now};
+use zoweave_protocol::{AgentId, Epoch, Notice, NoticeError, Now};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::Backoff;
 
@@ -26,6 +26,8 @@ const INVALID_NOTICE_DELAYS: RangeInclusive<Duration> =
 pub(super) struct NoticeChecks {
     last_check: Now,
     backoff: Backoff,
+    /// The agents for which the last check requested a notice.
+    overdue_agents: Vec<AgentId>,
 }
 
 impl Attachment {
@@ -71,6 +73,10 @@ impl Sessions {
         }
     }
 
+    pub fn take_overdue_agents(&mut self) -> Vec<AgentId> {
+        std::mem::take(&mut self.notice_checks.overdue_agents)
+    }
+
     /// A step of the wall clock can invalidate every notice.
     pub(super) fn refresh_after_clock_step(&mut self, context: &mut Context) {
         let (now, last) = (context.io.now, self.notice_checks.last_check);
@@ -102,6 +108,7 @@ impl Sessions {
         let now = context.io.now;
         let mut requests = LinkBatches::default();
         let mut are_all_valid = true;
+        self.notice_checks.overdue_agents.clear();
         for (&id, session) in &self.sessions {
             let Some(attachment) = session.attachment() else { continue };
             // The wall clock covers a notice that was old on arrival, and the monotonic clock a
@@ -111,6 +118,7 @@ impl Sessions {
             let is_valid = attachment.has_valid_time(context);
             if age >= min_age || !is_valid {
                 requests.push(attachment.link, id);
+                self.notice_checks.overdue_agents.push(id);
             }
             are_all_valid &= is_valid;
         }

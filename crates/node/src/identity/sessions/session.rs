@@ -95,6 +95,10 @@ impl Session {
         if let Some(Obstacle::Refused(refusal)) = self.obstacle { Some(refusal) } else { None }
     }
 
+    pub fn is_logging_in(&self) -> bool {
+        matches!(self.state, State::LoggingIn(_))
+    }
+
     pub fn is_awaiting_notice(&self) -> bool {
         matches!(self.obstacle, Some(Obstacle::MissingNotice { .. }))
     }

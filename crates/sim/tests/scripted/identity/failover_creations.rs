@@ -3,7 +3,7 @@
 use super::moves::move_agent;
 use super::*;
 
-fn create_without_home_hub(simulation: &mut Simulation) -> Agent {
+pub(super) fn create_without_home_hub(simulation: &mut Simulation) -> Agent {
     simulation.stop_host(HUB, StopKind::Kill);
     simulation.run_for(5 * SECOND);
     let command = IdentityCommand::Create { names: vec!["carol".parse().unwrap()], wait: SECOND };

@@ -8,13 +8,14 @@ use zoweave_protocol::wire::{BroadcastFrame, GroupFrame, LookupFrame};
 use super::*;
 use crate::federation_changes::{fetch_report, publish_change};
 
-const EMERGENCY: RotateRequest = RotateRequest { emergency: true, replace_secret: Some(false) };
+pub(super) const EMERGENCY: RotateRequest =
+    RotateRequest { emergency: true, replace_secret: Some(false) };
 
 fn list_hubs(indexes: &[usize]) -> Vec<Host> {
     indexes.iter().copied().map(Host::Hub).collect()
 }
 
-fn take_backups(
+pub(super) fn take_backups(
     simulation: &mut Simulation,
     hubs: &[usize],
     has_mark: bool,
@@ -27,7 +28,7 @@ fn take_backups(
 }
 
 /// No frame that a partition has held back arrives afterwards.
-fn restore_together(simulation: &mut Simulation, backups: &[(Host, Backup)]) {
+pub(super) fn restore_together(simulation: &mut Simulation, backups: &[(Host, Backup)]) {
     for (host, backup) in backups {
         simulation.hosts().for_each(|peer| simulation.cut_links(*host, peer));
         simulation.restore_disk(*host, backup);
@@ -37,7 +38,7 @@ fn restore_together(simulation: &mut Simulation, backups: &[(Host, Backup)]) {
     backups.iter().for_each(|(host, _)| simulation.start_host(*host));
 }
 
-fn get_noticed_number(simulation: &mut Simulation, agent: &Agent) -> Option<u32> {
+pub(super) fn get_noticed_number(simulation: &mut Simulation, agent: &Agent) -> Option<u32> {
     match simulation.query_hub(0, agent.id).status {
         AnswerStatus::Noticed(notice) => Some(notice.tip.sequence_number),
         _ => None,
@@ -45,7 +46,7 @@ fn get_noticed_number(simulation: &mut Simulation, agent: &Agent) -> Option<u32>
 }
 
 /// Returns `alice` with her node stopped, and a backup of that node.
-fn start_with_stopped_owner(hub_count: usize) -> (Simulation, Agent, Backup) {
+pub(super) fn start_with_stopped_owner(hub_count: usize) -> (Simulation, Agent, Backup) {
     let options = Options { hub_count, node_hubs: vec![0, 1], ..Options::default() };
     let mut simulation = Simulation::start(options);
     let alice = simulation.create_agent(0, "alice");
@@ -55,7 +56,7 @@ fn start_with_stopped_owner(hub_count: usize) -> (Simulation, Agent, Backup) {
     (simulation, alice, backup)
 }
 
-fn rotate_and_stop(simulation: &mut Simulation, agent: &Agent, rotation_count: u32) {
+pub(super) fn rotate_and_stop(simulation: &mut Simulation, agent: &Agent, rotation_count: u32) {
     simulation.start_host(NODE);
     simulation.run_for(5 * SECOND);
     for _ in 0..rotation_count {
@@ -66,7 +67,11 @@ fn rotate_and_stop(simulation: &mut Simulation, agent: &Agent, rotation_count: u
 
 /// A copy with the revoked key gets no notice, and the owner then gets one without any command.
 #[track_caller]
-fn assert_only_owner_is_released(simulation: &mut Simulation, agent: &Agent, leaked: &Backup) {
+pub(super) fn assert_only_owner_is_released(
+    simulation: &mut Simulation,
+    agent: &Agent,
+    leaked: &Backup,
+) {
     let thief = Host::Node(simulation.clone_node(0, leaked, false));
     simulation.start_host(thief);
     simulation.run_for(2 * WAIT);

@@ -4,6 +4,7 @@ mod admission;
 mod clones;
 mod commands;
 mod discovery;
+mod enrollments;
 mod extra_links;
 mod failover;
 mod failover_clones;
