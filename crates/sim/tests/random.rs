@@ -4,7 +4,9 @@ use std::num::NonZeroUsize;
 use std::ops::Range;
 
 use zoweave_protocol::mutation::Rule;
-use zoweave_sim::random::{FIRST_QUORUM_SEED, FIRST_SCENARIO_SEED, Sweep, SweepReport, run_seed};
+use zoweave_sim::random::{
+    FIRST_DRAIN_SEED, FIRST_QUORUM_SEED, FIRST_SCENARIO_SEED, Sweep, SweepReport, run_seed,
+};
 
 fn run_sweep(seeds: Range<u64>, removed_rule: Option<Rule>) -> SweepReport {
     let thread_count = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
@@ -46,6 +48,11 @@ fn promises_hold_while_minorities_are_rolled_back() {
     let report = run_sweep(FIRST_QUORUM_SEED..FIRST_QUORUM_SEED + 200, None);
     assert_eq!(report.failures, []);
     assert_ne!(report.restore_count, 0);
+}
+
+#[test]
+fn promises_hold_while_hubs_are_drained() {
+    assert_eq!(run_sweep(FIRST_DRAIN_SEED..FIRST_DRAIN_SEED + 1000, None).failures, []);
 }
 
 #[test]

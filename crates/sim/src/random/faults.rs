@@ -58,7 +58,10 @@ impl Driver {
     }
 
     pub(super) fn prevent_failover(&mut self) {
-        self.simulation.prevent_failover();
+        // Its filter is never removed, and would keep the nodes from a drained hub's successor.
+        if !self.has_drains() {
+            self.simulation.prevent_failover();
+        }
     }
 
     pub(super) fn pause_host(&mut self) {

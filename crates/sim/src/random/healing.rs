@@ -29,6 +29,7 @@ impl Driver {
     pub(super) fn heal_and_require_progress(&mut self) -> Result<(), (Property, String)> {
         self.simulation.world.print_trace(format_args!("## healing"));
         self.keep_one_broken_path();
+        self.end_drains();
         for (_, repair) in std::mem::take(&mut self.repairs) {
             self.apply_repair(repair);
         }

@@ -6,6 +6,7 @@
 //! rather than after a time, so they overlap whatever the waits are.
 
 mod dishonest_home;
+mod drains;
 mod faults;
 mod federation;
 mod forgery;
@@ -35,7 +36,7 @@ use self::dishonest_home::DishonestHome;
 use self::faults::Repair;
 use self::frame_loss::FrameLoss;
 use self::profile::{Action, Profile, Trigger, Wait};
-pub use self::scenarios::{FIRST_QUORUM_SEED, FIRST_SCENARIO_SEED};
+pub use self::scenarios::{FIRST_DRAIN_SEED, FIRST_QUORUM_SEED, FIRST_SCENARIO_SEED};
 pub use self::sweep::{Sweep, SweepReport};
 use crate::checker::{Model, Property, Violation, check_records};
 use crate::monitor::Activity;
@@ -164,6 +165,7 @@ impl Driver {
         }
         self.simulation.world.monitor.activity = Some(Vec::new());
         for _ in 0..self.profile.action_count {
+            self.change_drain();
             let action = self.profile.draw_action(&mut self.rng);
             match self.profile.draw_deferral(&mut self.rng) {
                 Some(trigger) if self.deferred_actions.len() < MAX_DEFERRED_ACTION_COUNT => {
@@ -201,6 +203,7 @@ impl Driver {
             config.inbox_capacity = self.profile.inbox_capacity;
         }
         self.simulation.start_stopped_hosts();
+        self.drain_first_hub();
         if self.profile.has_initial_lag {
             self.overload_cosigner();
         }

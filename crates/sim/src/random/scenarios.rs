@@ -19,6 +19,8 @@ use crate::{ConsumerMode, Host, MessageRequest, Observation, Options, Simulation
 pub const FIRST_SCENARIO_SEED: u64 = 1_000_000_000_000;
 /// The seeds from this one on take [`Scenario::Quorum`].
 pub const FIRST_QUORUM_SEED: u64 = 2 * FIRST_SCENARIO_SEED;
+/// The seeds from this one on take no scenario, and drain hubs.
+pub const FIRST_DRAIN_SEED: u64 = 3 * FIRST_SCENARIO_SEED;
 
 const SHORT_TTL: Duration = Duration::from_secs(60);
 const LONG_WAIT: Duration = Duration::from_secs(200);
@@ -67,7 +69,9 @@ impl Scenario {
     ];
 
     pub fn from_seed(seed: u64) -> Option<Self> {
-        if seed >= FIRST_QUORUM_SEED {
+        if seed >= FIRST_DRAIN_SEED {
+            return None;
+        } else if seed >= FIRST_QUORUM_SEED {
             return Some(Self::Quorum);
         }
         Some(Self::ALL[(seed.checked_sub(FIRST_SCENARIO_SEED)? % Self::ALL.len() as u64) as usize])
