@@ -12,7 +12,7 @@ One fix was withdrawn, and is in the history only: `15d92a09` for [7.13](bugs/7.
 
 ## Failing seeds
 
-At `caeffa21`, 10 of 50,000 new seeds failed. A seed replays only while the machines and the simulator are unchanged. None got an exemption, and the sweep was not repeated after the fixes of 59.1 and 59.2.
+At `caeffa21`, 10 of 50,000 new seeds failed. A seed replays only while the machines and the simulator are unchanged. None got an exemption.
 
 | Kind | First seed | Count | Failed |
 |---|--:|--:|--:|
@@ -23,14 +23,17 @@ At `caeffa21`, 10 of 50,000 new seeds failed. A seed replays only while the mach
 | Seed | Failure | Cause |
 |---|---|---|
 | 2000000104239 | An agent stays `attaching`. | [59.2](bugs/59.2-pre-vote-restarts-before-far-reply.md), fixed since |
-| 600031781 | An agent stays `attaching`. | Partly traced. The fault `prevent_failover` outlasts the healing and keeps the node from an acting primary. Why the home hub does not fail back is not traced. |
+| 600031781 | An agent stays `attaching`. | The fault `prevent_failover` outlasts the healing, and drops the pre-votes with which an acting primary would replace its view of an earlier group version. The home hub does not fail back from such a view. Not fixed, and not seen without that fault. |
 | 1000000104600 | `outcome_unknown` without a cause | Probably the remainder of [33.6](bugs/33.6-expired-import-fails-retry.md), but without `retry`: a restored sender accepted an expired idempotency key before its recovery, and the recipient had recovered too. |
 | 2000000104246 | A second `restored` alert | [59.3](bugs/59.3-restart-repeats-recovery.md), open |
 | 2000000102456, 2000000104425, 2000000105507, 2000000106112 | A false alert of a group restore | They match [55.1](bugs/55.1-joined-group-counts-as-restored.md), open: after a change of the federation, three cosigners reported earlier restores. Those were under a minute old, so the fix that its file proposes would not help. |
 | 2000000105221 | The same alert | Not traced. It also followed restores and a change of the federation. |
 | 600010154 | A handler started before a majority stored its claim. | The checker's error, not fixed. Both members had stored a horizon that covers the claim, but it also requires the digest in a batch, from which a flood of claims had displaced it. |
 
-No seed of this sweep failed `NoSilentLoss`. An earlier one was [59.1](bugs/59.1-finished-message-waits-behind-gap.md), and [the review of the quorum log](quorum-log-review.md#seeds-that-still-fail) lists other earlier failures.
+At `50982838`, with the fixes of 59.1 and 59.2, 2 of 6,000 further seeds failed: 2,400 from 610000000, and 1,800 each from 1000000200000 and 2000000200000.
+Seed 610000205 fails like 600031781, and 610000452 like 600010154.
+
+No seed of either sweep failed `NoSilentLoss`. An earlier one was [59.1](bugs/59.1-finished-message-waits-behind-gap.md), and [the review of the quorum log](quorum-log-review.md#seeds-that-still-fail) lists other earlier failures.
 
 ## Checks to repeat
 
