@@ -7,14 +7,15 @@ from harness.process import kill_processes, start_processes
 
 
 def restore_after_message(processes, node, agent):
-    name = agent["name"]
+    """Restore processes and restart node, after which agent must recover."""
+    name, restarted_processes = agent["name"], list({*processes, node})
     backups = {process: process.create_backup() for process in processes}
     node.send_message(name, agent["address"], "lost in the restore")
     assert node.receive_messages(30_000)
-    kill_processes(processes)
+    kill_processes(restarted_processes)
     for process, backup in backups.items():
         process.restore_backup(backup)
-    start_processes(processes)
+    start_processes(restarted_processes)
     wait_until(lambda: node.wait_for_state(name, "attached", timeout=90)["fence"], "a recovery")
 
 
@@ -23,7 +24,8 @@ def start_with_mail_fence(cluster):
     hubs = cluster.start_hubs(6, has_proxies=True)
     recipient = cluster.start_node("recipient", hubs[0])
     bob = recipient.create_agent("bob")
-    restore_after_message([recipient, *cluster.get_view_hubs(hubs[0])], recipient, bob)
+    # The node only crashes, so its recovery shows that the restored majority has lost the entry.
+    restore_after_message(hubs[:4], recipient, bob)
     for hub in hubs:
         hub.wait_until_ready()
     sender = cluster.start_node("sender", hubs[-1])
