@@ -8,7 +8,7 @@ made its group 100 times slower. A failback copied whole entries, and stopped ma
 ([39.1](bugs/39.1-hub-restore-fails-crashed-nodes-mail.md)).
 
 The replacement is Viewstamped Replication in which every start counts as a possible rollback. Its rules were model checked for 2 to 6 members before we built it.
-[docs/protocol/quorum-log.md](../docs/protocol/quorum-log.md) has them.
+[docs/protocol/quorum-log.md](../docs/protocol/quorum-log.md) has them, and [quorum-log-review.md](quorum-log-review.md) the independent check of the code.
 
 ## What it gained by itself
 
@@ -31,14 +31,15 @@ A majority still has to wake up and sync for each confirmation. The gain is in t
 
 ## How many followers get a batch at once
 
-On the quiet machine above, the spare follower costs a sixth of the hubs' CPU time and gains nothing. On 40 machines, whose hosts took up to 60% of their CPU time, it does (one run each):
+On the quiet machine above, the spare follower costs a sixth of the hubs' CPU time and gains nothing. On [40 machines](main-job.md), whose hosts took up to 60% of their CPU time, it does (one run each):
 
 | `overhead_ms` p99 | Before the fault | Failover | Outage | Failback |
 |---|---|---|---|---|
 | Always a spare | 211 | 321 | 180 | 248 |
 | Never; the others after at least 3 ms | 274 | 781 | 384 | 484 |
 
-So a primary uses the spare for 10 s after each overdue confirmation.
+So a primary uses the spare for 10 s after each overdue confirmation. My first version ranked the followers at every acknowledgement. Equally near ones then
+overtook each other during one batch, and nearly all got it at once: a lone message cost 15.3 syncs. They are now chosen once, when the batch is written.
 
 ## Where we left the model's rules
 
@@ -52,11 +53,17 @@ So a primary uses the spare for 10 s after each overdue confirmation.
 | The pre-vote needs enough trusted voters. | Otherwise its promises would end the running primary's installs, and leave the group unable to choose a log. |
 | An untrusted member takes over without nodes if the home hub is away. | Trust comes only from a view. A rolling restart during an idle hub's outage would have left no trusted member. |
 | `StaleState` and a resumed session wait for no confirmation. | The first is true whichever primary says it. I made the second wait, as the model does, and a scripted test showed that a redial then failed without a majority, which 0.3 survived. |
-| Only a primary raises its counter for reports. | With followers too, one message a second would cost 36 syncs. A surviving follower's position says more than a counter did. |
+| At first only a primary raised its counter for reports. | With followers too, one message a second would cost 36 syncs. I thought that a surviving follower's position said more than a counter. The review showed a rollback that only followers' counters reveal, so they raise theirs too. |
 | After an upgrade only the former primary's log has a position. | A restarted backup's log never sufficed in 0.3. The first view needs all members, as any cold start does, so no rule for an absent one is needed. |
 
 Not built: a comparison of ranges within an entry. A hub that is further behind than the 16 MiB of batches still copies whole entries, but in the background. Entries' heads are now in memory
 at six hubs instead of two, about 150 bytes each.
+
+## What got worse
+
+The new log tolerates any three of six hubs, where the old one depended on a particular two. With four restored, the old one survived if those two were the others, and the new one
+needs the primary's process ([57.3](bugs/57.3-cosigners-restore-fails-crashed-nodes-mail.md)). A majority that is rolled back in place by under a second goes unnoticed
+([4.9](bugs/4.9-session-log-of-a-rolled-back-majority.md)). Every cosigner sees the time of each claim.
 
 ## Two further ideas
 
