@@ -2,11 +2,24 @@
 
 `docs/performance.md` has the figures. This is what remains, most important first.
 
+## Latency
+
+| Required | Measured | What stands in the way, and the next step |
+|---|---|---|
+| Overhead on 40 machines: p50 30 ms, p99 150 ms | 28.5 to 41; 211 to 2,030. With 8 cores at the largest hub 16; 80 to 107. | CPU time on the busiest machine ([main-job.md](main-job.md)). Trace why its tail may be worse than in 0.3, and the two handovers per run. |
+| `delivered` within one area: p50 35 ms | 46 to 60; with those cores 25 | The same |
+| A lone message costs 30% less | See [Performance](../docs/performance.md#messages). | Frames and syncs ([cpu-per-message.md](cpu-per-message.md)). Untried: a longer delay for the followers that no confirmation needs, counters inside batches, and no heartbeats beside batches. |
+| One node takes 20,000 messages a second | About 13,000 on shared cores | Cache misses on one thread. Spread hashing, sealing and agents over cores. |
+| 200 streams of 50 tokens a second, at most 100 ms late | p50 68 to 171 ms, on a busy machine | One confirmation and receipt per agent and update ([task-transcript.md](task-transcript.md)) |
+
+TCP's slow start is unmeasured, since the test network's MTU was 60,000. Holding an envelope at the primary would save a distant node one of three round trips ([quorum-log.md](quorum-log.md#two-further-ideas)).
+MCP still tracks questions by itself, and the libraries poll once per agent.
+
 ## Unfixed bugs
 
 The README's [known issues](../README.md#known-issues) rank them, and each [bug's file](bugs/README.md) says what a fix needs, or why none exists.
-CI skips the tests that need builds of earlier releases, among them the expected failures of 2.12, 34.4, 34.7 and 34.9, and the slow one of 29.11.
-[Testing](../docs/testing.md) has their commands.
+CI skips only the slow test of 29.11. Five open bugs are cases in which 0.3 did better, or probably did: 57.2, 57.3, 58.5, 58.7, and the last second of 4.9.
+Bug 58.8 still lets held mail vanish, after an emergency rotation.
 
 One fix was withdrawn, and is in the history only: `15d92a09` for [7.13](bugs/7.13-unoffered-claims-fail.md).
 
@@ -42,7 +55,10 @@ No seed of either sweep failed `NoSilentLoss`. An earlier one was [59.1](bugs/59
 | 200,000 seeds | The last run of that size was on 0.2. |
 | `scripts/test-audit --seed 197 --duration 240 --rate 60 --long-faults` | On 0.2, in one of two runs, a `retry` just after its node's crash failed as `outcome_unknown`. That matches [2.11](bugs/2.11-earlier-recovery-fails-new-mail.md), but we did not confirm the recipient's mail fence. |
 | Rule removals and fuzzing | No seed below 5,000 exposes the removal of `AgentReadNeedsQuorum`. The last long runs predate 0.3, whose new rules have no switches. |
-| Runs on separate machines | [4.2](bugs/4.2-report-confirmed-before-its-counter.md) and [4.7](bugs/4.7-restore-that-loses-only-sends.md) add a sync and round trips to each message. |
+| The model of the quorum log | It lacks the [rules that we changed](quorum-log.md#where-we-left-the-models-rules), and the first view after an upgrade. |
+| `test_resumed_worker_skips_the_answer_to_another_attempt` | It hung once in about 130 runs, with the request back in its queue. Not explained. |
+| `detached_tasks.rs`, `test_resumed_task_survives_a_lost_connection` | Both are lighter since transcripts: the first no longer checks a stale answer to a handle that is never read, and the second has a shorter outage. |
+| The audit's `check_outbox_durability` | It failed once, through bug 19.3, and can again. |
 
 ## Wide exemptions
 
@@ -81,16 +97,11 @@ Independent models read these in the code, or saw them once. None has a test.
 
 ## Other misses
 
-With [the cost of the fixes](cost-of-the-fixes.md), unaffected traffic misses its p99 of 100 ms in `hub-outage`.
 The figures below are from 0.2.
 
 | Miss | What we know | Next step |
 |---|---|---|
-| Per lone message, hubs use 1.67 times the CPU of 0.1, and nodes 0.91 to 1.0 times. The targets are 1.5 and 0.85. | Wake-ups and syncs are near the protocol's minimum ([hub-wake-ups.md](hub-wake-ups.md), [node-cost.md](node-cost.md)). | Fewer syncs per message |
 | `cloned-identity` misses its 99.5% on saturated machines. With nodes 300 ms from their hub, so does `node-restore` its 99.9%. | Each claim whose confirmation is in transit fails ([inbox-session-log.md](inbox-session-log.md)). | Tell the next process the last confirmed version. |
-| A failback across regions adds about 1.5 s, and once 4.0 s, against 0.5 s. | Most of it is the copy of the log's last changes. | Repeat the prefetch just before the proposal. Open links and watch lists beforehand. |
-| A backup is never replaced by a nearer one, and failback has no backoff. | `drain-distinct-pairs` had two view changes in one group. | |
-| The highest rate is 1.5 times that of NATS, against 2. | The profile is flat. | |
 | Small messages wait over 100 ms beside 16 MiB payloads. | | Fetch payloads apart from polls. |
 | 5,000 rotations at once take 3.5 s or more, and the full drain was not measured again. Creating 100,000 agents takes 14.6 s, against 8.3 s with 0.1. | Not traced | Measure them on a steady machine. |
 | The design target was run with 320 hubs, not 1,000. The hubs' CPU per message grew by 80% from 40 hubs. | [fleet-runs.md](fleet-runs.md) | |
