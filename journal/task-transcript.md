@@ -109,3 +109,12 @@ the share, as 20 streams of 40 MiB did on a disk of 300 MiB. A task with a waiti
 
 - **Many agents in one poll.** The route already takes any agents. The libraries have one reader per agent; it must move to the client, with the inbox's consumer.
 - **Suspended tasks.** A handler's state would be one more kind of entry in the worker's transcript, and the request would return to its queue when an input arrives. Any worker then resumes at `read_index`: the selection state is already in the node, and `route_task` already runs at each claim.
+
+## The Rust client's prefetch blocked reads
+
+The prefetch that starts at a task's deadline held the handle's lock while it waited for the next page.
+If the client's clock was ahead of the node's, the task was still open, so a call could not take a
+message that was already buffered. The upgrade test, whose processes run with their clocks set back,
+hung in 21 of 24 simultaneous runs. The first guesses, a race with the acknowledgement and a lost poll,
+were wrong: the node's log showed the complete page. The prefetch now releases the lock to any caller.
+The Python and TypeScript clients have no such lock.

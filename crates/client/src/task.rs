@@ -42,6 +42,8 @@ struct Shared {
     /// The task's deadline, and the prefetch that starts then.
     prefetch: OnceLock<(Instant, JoinSet<()>)>,
     reader: tokio::sync::Mutex<Reader>,
+    /// Notified when a call waits for `reader`.
+    reader_contention: tokio::sync::Notify,
     writer: ChunkWriter,
     /// The entries that were read since the last update. `None` lets the node choose the question.
     read_range: Mutex<Option<IndexRange>>,
@@ -107,6 +109,7 @@ impl Task {
             retry_deadline,
             prefetch: OnceLock::new(),
             reader: reader.into(),
+            reader_contention: tokio::sync::Notify::new(),
             writer: ChunkWriter::default(),
             read_range: Mutex::default(),
             end: OnceLock::new(),
@@ -319,11 +322,19 @@ impl Task {
         let prefetch = async move {
             tokio::time::sleep_until(deadline).await;
             let Some(task) = shared.upgrade().map(Task) else { return };
-            let mut reader = task.0.reader.lock().await;
-            for _ in 0..MAX_PREFETCHED_PAGE_COUNT {
-                let is_complete = reader.end.is_some() || task.0.is_finished.load(Ordering::SeqCst);
-                if is_complete || task.fetch_page(&mut reader, EntryFilter::All).await.is_err() {
+            let mut page_count = 0;
+            while page_count < MAX_PREFETCHED_PAGE_COUNT {
+                let mut reader = task.0.reader.lock().await;
+                if reader.end.is_some() || task.0.is_finished.load(Ordering::SeqCst) {
                     return;
+                }
+                // The node may end the task much later, and a caller may need a buffered message.
+                tokio::select! {
+                    result = task.fetch_page(&mut reader, EntryFilter::All) => match result {
+                        Ok(()) => page_count += 1,
+                        Err(_) => return,
+                    },
+                    () = task.0.reader_contention.notified() => {}
                 }
             }
         };
@@ -331,8 +342,21 @@ impl Task {
         self
     }
 
+    /// Makes the prefetch release the lock. The mutex is fair, so the prefetch then queues last.
+    async fn lock_reader(&self) -> tokio::sync::MutexGuard<'_, Reader> {
+        let mut lock = std::pin::pin!(self.0.reader.lock());
+        future::poll_fn(|context| {
+            let guard = lock.poll_unpin(context);
+            if guard.is_pending() {
+                self.0.reader_contention.notify_one();
+            }
+            guard
+        })
+        .await
+    }
+
     async fn read_message(&self, filter: EntryFilter) -> Result<Option<ReceivedMessage>> {
-        let mut reader = self.0.reader.lock().await;
+        let mut reader = self.lock_reader().await;
         while !self.0.is_finished.load(Ordering::SeqCst) {
             match (reader.unread.pop_front(), reader.end) {
                 (Some(Ok(message)), _) => {

@@ -376,6 +376,8 @@ async fn unread_updates_questions_and_results_become_entries_of_transcripts() {
         // Release 0.3 did not record whether it had deleted earlier updates.
         let options = ResumeOptions { index: Some(0), ..Default::default() };
         let task = requester.resume_task_with(task.id(), options).await.unwrap();
+        // A handle past its deadline prefetches in the background, which must not block a read.
+        tokio::time::sleep(Duration::from_millis(200)).await;
         assert_eq!(read_task_texts(&task).await, [&["gap"], expected].concat(), "{name}");
     }
 
