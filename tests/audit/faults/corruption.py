@@ -33,7 +33,7 @@ async def flip_store_bit(context: Context) -> None:
     await process.stop()
     _flip_bits([random.choice(_list_data_files(process.directory / "data"))], 1, random)
     # Damage to the last commit looks like a torn write, and so returns the store to an older state.
-    process.generation += 1
+    process.start_generation()
     exit_code, output = await process.run_until_exit(3)
     process.add_record("damaged_run", is_sparse=True, exit_code=exit_code, output=output)
     await process.restore_backup(backup)

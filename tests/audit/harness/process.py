@@ -92,7 +92,7 @@ class Process:
     environment: Environment
     role: Literal["hub", "node"]
     name: str
-    generation: int = 0
+    generation_start_times: list[float] = field(default_factory=list)
     backups: list[Backup] = field(default_factory=lambda: [EMPTY_BACKUP])
 
     def __post_init__(self) -> None:
@@ -104,8 +104,14 @@ class Process:
 
     def add_record(self, kind: str, started_at: float | None = None, **data: Any) -> None:
         now = get_time_ms()
-        record = Record(kind, self.name, self.generation, started_at or now, now, data)
+        started_at = started_at or now
+        # A response of the killed process can be read after its restore has completed.
+        generation = sum(time <= started_at for time in self.generation_start_times)
+        record = Record(kind, self.name, generation, started_at, now, data)
         write_record(self.environment.history_file, record)
+
+    def start_generation(self) -> None:
+        self.generation_start_times.append(get_time_ms())
 
     async def start(self) -> None:
         if not (self.directory / "data").exists():
@@ -163,7 +169,7 @@ class Process:
         """Replace the data of the stopped process."""
         source = backup.directory or "--empty"
         await self.environment.run_command(self.role, "restore", self.directory, source)
-        self.generation += 1
+        self.start_generation()
         self.add_record(
             "restore",
             role=self.role,
