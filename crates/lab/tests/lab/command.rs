@@ -55,8 +55,10 @@ fn file_with_crlf_and_byte_order_mark_runs_and_its_history_gives_the_same_report
 
 #[test]
 fn network_of_another_file_delays_the_links_and_is_not_overhead() {
+    // The phase must outlast the sampling of the counters at its start.
+    let text = SCENARIO.replace("\"1s\"", "'5s'");
     let scenario = write_temporary_file(&format!(
-        "{SCENARIO}senders = {{ hubs = [0] }}\nrecipients = {{ hubs = [1] }}"
+        "{text}senders = {{ hubs = [0] }}\nrecipients = {{ hubs = [1] }}"
     ));
     let network = write_temporary_file("[network]\nareas = ['a', 'B']\nround_trips.b-A = '200ms'");
     let mut command = build_run_command(scenario.path());
