@@ -58,6 +58,8 @@ No seed of either sweep failed `NoSilentLoss`. An earlier one was [59.1](bugs/59
 | The model of the quorum log | It lacks the [rules that we changed](quorum-log.md#where-we-left-the-models-rules), and the first view after an upgrade. |
 | `test_resumed_worker_skips_the_answer_to_another_attempt` | It hung once in about 130 runs, with the request back in its queue. Not explained. |
 | `detached_tasks.rs`, `test_resumed_task_survives_a_lost_connection` | Both are lighter since transcripts: the first no longer checks a stale answer to a handle that is never read, and the second has a shorter outage. |
+| `network_of_another_file_delays_the_links_and_is_not_overhead` | It once counted no syncs of hubs in a phase of 1 s, on a loaded machine. Its phase now takes 5 s. We did not confirm that a late sample was the cause. |
+| `emergency-rotations` at full size | Revocation took 290 ms at p99 on 16 cores, and 1,980 ms (p50 8 ms) on 32, against a target of 150 ms. Both hosts were short of CPU. Not traced. |
 | The audit's `check_outbox_durability` | It failed once, through bug 19.3, and can again. |
 
 ## Wide exemptions
