@@ -50,7 +50,7 @@ def run_faulty_proxy(node_port: int, faults: LinkFaults) -> AbstractContextManag
                         if opened_at > faults.silenced_at:
                             (self.request if source is node else node).sendall(data)
 
-    return _run_server(Handler)
+    return run_server(Handler)
 
 
 def run_lossy_proxy(node_port: int, markers: list[bytes]) -> AbstractContextManager[str]:
@@ -73,7 +73,7 @@ def run_lossy_proxy(node_port: int, markers: list[bytes]) -> AbstractContextMana
                         return None
                     (self.request if source is node else node).sendall(data)
 
-    return _run_server(Handler)
+    return run_server(Handler)
 
 
 def run_http_proxy(
@@ -88,23 +88,23 @@ def run_http_proxy(
             edited = edit_batch(body) if b"/batch/submissions" in request_line else body
             if isinstance(edited, ProxyResponse):
                 head = f"HTTP/1.1 {edited.status} Refused\r\nRetry-After: {edited.retry_after}"
-                self.wfile.write(_format_message(head, edited.body))
+                self.wfile.write(format_message(head, edited.body))
                 return
             head = f"{request_line.decode()}Authorization: {headers['Authorization']}"
             with suppress(OSError), socket.create_connection(("127.0.0.1", node_port)) as node:
-                node.sendall(_format_message(head, edited))
+                node.sendall(format_message(head, edited))
                 while data := node.recv(1 << 20):
                     self.wfile.write(data)
 
-    return _run_server(Handler)
+    return run_server(Handler)
 
 
-def _format_message(head: str, body: bytes) -> bytes:
+def format_message(head: str, body: bytes) -> bytes:
     return f"{head}\r\nConnection: close\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body
 
 
 @contextmanager
-def _run_server(handler: type[socketserver.BaseRequestHandler]) -> Iterator[str]:
+def run_server(handler: type[socketserver.BaseRequestHandler]) -> Iterator[str]:
     with socketserver.ThreadingTCPServer(("127.0.0.1", 0), handler) as server:
         server.daemon_threads = True
         threading.Thread(target=server.serve_forever, args=[0.02]).start()

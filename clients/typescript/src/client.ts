@@ -7,8 +7,8 @@ import { LeaseKeeper } from "./lease.js";
 import { Transport } from "./transport.js";
 
 export interface ClientOptions {
-  /** By default, the environment variable `ZOWEAVE_URL`. */
-  url?: string;
+  /** By default, the environment variable `ZOWEAVE_URL`. Replicas are a list, or have commas. */
+  url?: string | readonly string[];
   /** By default, the environment variable `ZOWEAVE_TOKEN`. */
   token?: string;
 }
@@ -68,7 +68,7 @@ export class Client {
 
 function getSetting(options: ClientOptions, name: keyof ClientOptions): string {
   const variable = `ZOWEAVE_${name.toUpperCase()}`;
-  const value = options[name] ?? process.env[variable];
+  const value = options[name]?.toString() ?? process.env[variable];
   if (!value) throw new TypeError(`pass ${name}, or set the environment variable ${variable}`);
   return value;
 }

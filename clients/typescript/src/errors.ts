@@ -2,6 +2,8 @@
 
 import type { ErrorJson, TaskState } from "./types.js";
 
+const CONNECT_ERROR_CODES: unknown[] = ["ECONNREFUSED", "ENOTFOUND", "UND_ERR_CONNECT_TIMEOUT"];
+
 export class ZoweaveError extends Error {
   override name = this.constructor.name;
   /** The same call can succeed later with no other action. */
@@ -19,7 +21,7 @@ export class ApiError extends ZoweaveError {
     message: string,
   ) {
     super(`${message} (${code})`);
-    this.isTransient = ["backpressure", "unavailable", "timeout"].includes(code);
+    this.isTransient = ["backpressure", "not_active", "unavailable", "timeout"].includes(code);
     this.mayHaveBeenApplied = ["unavailable", "timeout", "internal"].includes(code);
   }
 
@@ -34,7 +36,7 @@ export class NodeConnectionError extends ZoweaveError {
   constructor(url: string, cause: Error) {
     super(`no response from the node at ${url}: ${cause.message}`, { cause });
     this.isTransient = true;
-    this.mayHaveBeenApplied = !("code" in cause && cause.code === "ECONNREFUSED");
+    this.mayHaveBeenApplied = !("code" in cause && CONNECT_ERROR_CODES.includes(cause.code));
   }
 }
 

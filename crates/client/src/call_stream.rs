@@ -18,6 +18,7 @@ use crate::lock_mutex;
 use crate::stream_frame::{
     CANCEL_LABEL, MAX_FRAME_BODY_BYTES, MAX_OPEN_CALL_COUNT, PART_LABEL, StreamFrame,
 };
+use crate::types::ReplicaTerm;
 
 const STREAMED_PATHS: [&str; 7] = [
     "/v1/inbox",
@@ -45,10 +46,13 @@ pub(crate) struct CallStream {
     /// With the time of its last use. The connection closes once this and all its calls are dropped.
     requests: Option<(mpsc::UnboundedSender<Request>, Instant)>,
     last_upgrade_at: Option<Instant>,
+    /// The term of the response that opened the connection.
+    pub term: Option<ReplicaTerm>,
 }
 
 /// Dropping it before its response cancels the call.
 pub(crate) struct StreamedCall {
+    pub term: Option<ReplicaTerm>,
     id: u64,
     requests: mpsc::UnboundedSender<Request>,
     response: oneshot::Receiver<Response>,
@@ -72,7 +76,7 @@ impl CallStream {
         let (id, (sender, response)) = (self.call_count, oneshot::channel());
         let frame = StreamFrame { id, label: path.into(), body: Bytes::copy_from_slice(body) };
         requests.send((frame, Some(sender))).ok()?;
-        Some(StreamedCall { id, requests: requests.clone(), response })
+        Some(StreamedCall { term: self.term.clone(), id, requests: requests.clone(), response })
     }
 
     /// Returns whether the caller should now upgrade a connection.
@@ -85,7 +89,8 @@ impl CallStream {
         is_due
     }
 
-    pub fn attach_connection(&mut self, connection: Upgraded) {
+    pub fn attach_connection(&mut self, connection: Upgraded, term: Option<ReplicaTerm>) {
+        self.term = term;
         let (sender, requests) = mpsc::unbounded_channel();
         self.requests = Some((sender, Instant::now()));
         tokio::spawn(async {

@@ -8,7 +8,7 @@ use hyper::{Method, StatusCode};
 use sse_stream::{Sse, SseStream};
 
 use crate::retry::{Backoff, retry_call};
-use crate::transport::{RESPONSE_TIMEOUT, apply_timeout, parse_json};
+use crate::transport::{RESPONSE_TIMEOUT, ResponseSource, apply_timeout, parse_json};
 use crate::types::{Event, EventsRequest, EventsResponse};
 use crate::{Client, Error, Result};
 
@@ -23,6 +23,7 @@ pub struct EventStream {
 /// One connection with server-sent events. Unlike a poll, it needs no request per response.
 pub struct EventConnection {
     client: Client,
+    source: ResponseSource,
     frames: SseStream<Incoming>,
     /// The events that precede the next cursor.
     events: Vec<Event>,
@@ -48,8 +49,9 @@ impl Client {
         let query = serde_urlencoded::to_string(parameters).expect("strings are encodable");
         let path = format!("/v1/events?{query}");
         let response = self.fetch_response(Method::GET, &path, Vec::new());
-        let frames = SseStream::new(apply_timeout(RESPONSE_TIMEOUT, response).await?.into_body());
-        Ok(EventConnection { client: self.clone(), frames, events: Vec::new() })
+        let (source, response) = apply_timeout(RESPONSE_TIMEOUT, response).await?;
+        let frames = SseStream::new(response.into_body());
+        Ok(EventConnection { client: self.clone(), source, frames, events: Vec::new() })
     }
 }
 
@@ -88,22 +90,25 @@ impl EventStream {
 impl EventConnection {
     /// Cancel safe. The first response comes at once, and an idle node sends empty ones.
     pub async fn receive_events(&mut self) -> Result<EventsResponse> {
-        apply_timeout(RESPONSE_TIMEOUT, self.read_until_cursor()).await
+        let Self { client, source, frames, events } = self;
+        let read = read_until_cursor(client, frames, events);
+        apply_timeout(RESPONSE_TIMEOUT, client.read_from_source(source, read)).await
     }
+}
 
-    async fn read_until_cursor(&mut self) -> Result<EventsResponse> {
-        let convert_error = |error| self.client.convert_error(&error, false);
-        while let Some(Sse { data, id, .. }) =
-            self.frames.try_next().await.map_err(convert_error)?
-        {
-            if let Some(data) = data {
-                self.events.push(parse_json(StatusCode::OK, data.as_bytes())?);
-            }
-            if let Some(cursor) = id {
-                return Ok(EventsResponse { events: std::mem::take(&mut self.events), cursor });
-            }
+async fn read_until_cursor(
+    client: &Client,
+    frames: &mut SseStream<Incoming>,
+    events: &mut Vec<Event>,
+) -> Result<EventsResponse> {
+    let convert_error = |error| client.convert_error(&error, false);
+    while let Some(Sse { data, id, .. }) = frames.try_next().await.map_err(convert_error)? {
+        if let Some(data) = data {
+            events.push(parse_json(StatusCode::OK, data.as_bytes())?);
         }
-        let (url, cause) = (self.client.url().into(), "the event stream ended".into());
-        Err(Error::Transport { url, cause })
+        if let Some(cursor) = id {
+            return Ok(EventsResponse { events: std::mem::take(events), cursor });
+        }
     }
+    Err(Error::Transport { url: client.url().into(), cause: "the event stream ended".into() })
 }

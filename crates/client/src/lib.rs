@@ -9,6 +9,7 @@ mod consumer;
 mod error;
 mod events;
 mod lease;
+mod replicas;
 mod replies;
 mod retry;
 mod server;

@@ -1,25 +1,27 @@
 //! JSON over pooled HTTP connections, with a timeout on every call.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::body::{Body, Incoming};
 use hyper::header::{AUTHORIZATION, CONNECTION, CONTENT_TYPE, HeaderValue, RETRY_AFTER, UPGRADE};
-use hyper::{Method, Request, Response, StatusCode, Uri};
+use hyper::{Method, Response, StatusCode, Uri};
+use hyper_util::client::legacy::connect::capture_connection;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use zoweave_types::json::encode_json;
 
-use crate::call_stream::{CallStream, StreamedCall, can_stream_call};
-use crate::connector::{Connector, build_connector};
+use crate::call_stream::{StreamedCall, can_stream_call};
+use crate::connector::build_connector;
+use crate::replicas::ReplicaSet;
 use crate::retry::retry_call;
 use crate::stream_frame::PROTOCOL;
 use crate::types::limits::MAX_BODY_BYTES;
-use crate::types::{ApiError, ErrorCode, ErrorResponse, ROTATION_SECRET_HEADER};
+use crate::types::{ApiError, ErrorCode, ErrorResponse, ROTATION_SECRET_HEADER, ReplicaTerm};
 use crate::{Error, Result, lock_mutex};
 
 /// How long a call may take beyond its `wait_ms`. It exceeds each wait that the node sets itself.
@@ -29,49 +31,63 @@ const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
 /// Each open call about one message or task needs a connection, and so a file descriptor.
 const MAX_OPEN_LOOKUPS: usize = 32;
 
-type Pool = hyper_util::client::legacy::Client<Connector, Full<Bytes>>;
-
 /// A connection pool for one node. Clones share the pool.
 #[derive(Debug, Clone)]
 pub struct Client(Arc<Connection>);
 
 #[derive(Debug, Clone)]
 struct Connection {
-    pool: Pool,
+    replicas: Arc<ReplicaSet>,
     /// A connection runs on the runtime that opened it, so the lease thread needs its own.
-    lease_pool: Pool,
-    stream: Option<Arc<Mutex<CallStream>>>,
+    lease_replicas: Arc<ReplicaSet>,
+    uses_stream: bool,
     lookups: Arc<Semaphore>,
-    url: String,
     authorization: HeaderValue,
     rotation_secrets: Option<HeaderValue>,
 }
 
+/// The replica that has sent a response, with its term.
+pub(crate) struct ResponseSource {
+    index: usize,
+    term: Option<ReplicaTerm>,
+}
+
 impl Client {
     /// Creates a client for a `url` such as `http://127.0.0.1:7400`. It connects on first use.
+    /// For a node with replicas, `url` has commas between their URLs.
     pub fn new(url: &str, token: &str) -> Result<Self> {
-        let url = url.trim().trim_end_matches('/').to_owned();
-        let uses_tls = match url.parse::<Uri>().as_ref().map(Uri::scheme_str) {
-            Ok(Some("http")) => false,
-            Ok(Some("https")) => true,
-            _ => {
-                let message = format!("url {url:?} is not of the form http[s]://HOST[:PORT]");
-                return Err(Error::Configuration(message));
+        Self::for_replicas(&Vec::from_iter(url.split(',')), token)
+    }
+
+    /// Creates a client that sends each call to the active one of a node's replicas.
+    pub fn for_replicas(urls: &[impl AsRef<str>], token: &str) -> Result<Self> {
+        let normalize_url = |url: &str| url.trim().trim_end_matches('/').to_owned();
+        let urls = Vec::from_iter(urls.iter().map(|url| normalize_url(url.as_ref())));
+        if urls.is_empty() {
+            return Err(Error::Configuration("urls is empty".into()));
+        }
+        let mut uses_tls = false;
+        for url in &urls {
+            match url.parse::<Uri>().as_ref().map(Uri::scheme_str) {
+                Ok(Some("http")) => {}
+                Ok(Some("https")) => uses_tls = true,
+                _ => {
+                    let message = format!("url {url:?} is not of the form http[s]://HOST[:PORT]");
+                    return Err(Error::Configuration(message));
+                }
             }
-        };
+        }
         let mut authorization = HeaderValue::try_from(format!("Bearer {}", token.trim()))
             .map_err(|_| Error::Configuration("token contains a control character".into()))?;
         authorization.set_sensitive(true);
         let connector = build_connector(uses_tls)?;
         let mut builder = hyper_util::client::legacy::Client::builder(TokioExecutor::new());
         builder.pool_timer(TokioTimer::new()).pool_idle_timeout(IDLE_CONNECTION_TIMEOUT);
-        let (pool, lease_pool) = (builder.build(connector.clone()), builder.build(connector));
         Ok(Self(Arc::new(Connection {
-            pool,
-            lease_pool,
-            stream: Some(Arc::default()),
+            replicas: ReplicaSet::new(&urls, builder.build(connector.clone())),
+            lease_replicas: ReplicaSet::new(&urls, builder.build(connector)),
+            uses_stream: true,
             lookups: Arc::new(Semaphore::new(MAX_OPEN_LOOKUPS)),
-            url,
             authorization,
             rotation_secrets: None,
         })))
@@ -96,8 +112,8 @@ impl Client {
 
     pub(crate) fn with_lease_pool(&self) -> Self {
         Self(Arc::new(Connection {
-            pool: self.0.lease_pool.clone(),
-            stream: None,
+            replicas: self.0.lease_replicas.clone(),
+            uses_stream: false,
             ..(*self.0).clone()
         }))
     }
@@ -114,8 +130,9 @@ impl Client {
         .await
     }
 
+    /// Returns the URL of the replica that gets the calls.
     pub fn url(&self) -> &str {
-        &self.0.url
+        self.0.replicas.get_current_url()
     }
 
     /// Sends a GET request to a path that has no method of its own.
@@ -150,57 +167,76 @@ impl Client {
         body: Vec<u8>,
         wait_ms: u64,
     ) -> Result<T> {
-        let timeout = RESPONSE_TIMEOUT + Duration::from_millis(wait_ms);
-        if method == Method::POST
-            && let Some(call) = self.start_streamed_call(path, &body)
-        {
-            return self.finish_streamed_call(call, timeout).await;
-        }
-        let call = async { self.read_json(self.fetch_response(method, path, body).await?).await };
-        apply_timeout(timeout, call).await
+        let (timeout, body) =
+            (RESPONSE_TIMEOUT + Duration::from_millis(wait_ms), Bytes::from(body));
+        let (method, body) = (&method, &body);
+        let call = |index| async move {
+            if method == Method::POST
+                && let Some(call) = self.start_streamed_call(index, path, body)
+            {
+                return self.finish_streamed_call(index, call, timeout).await;
+            }
+            let response = self.fetch_from_replica(index, method, path, body.clone());
+            apply_timeout(timeout, async { self.read_json(response.await?.1).await }).await
+        };
+        self.0.replicas.call_active_replica(method == Method::GET, call).await
     }
 
     /// Returns `None` if the call must use HTTP. Opens a closed stream in the background.
-    fn start_streamed_call(&self, path: &str, body: &[u8]) -> Option<StreamedCall> {
-        let mut stream =
-            lock_mutex(self.0.stream.as_ref().filter(|_| can_stream_call(path, body))?);
+    fn start_streamed_call(&self, index: usize, path: &str, body: &[u8]) -> Option<StreamedCall> {
+        if !self.0.uses_stream || !can_stream_call(path, body) {
+            return None;
+        }
+        let mut stream = lock_mutex(&self.0.replicas.get_replica(index).stream);
+        if self.0.replicas.is_superseded(stream.term.as_ref()) {
+            stream.detach_connection();
+        }
         let call = stream.start_call(path, body);
         if stream.try_begin_upgrade() {
-            tokio::spawn(tokio::time::timeout(RESPONSE_TIMEOUT, self.clone().upgrade_connection()));
+            let upgrade = self.clone().upgrade_connection(index);
+            tokio::spawn(tokio::time::timeout(RESPONSE_TIMEOUT, upgrade));
         }
         call
     }
 
     async fn finish_streamed_call<T: DeserializeOwned>(
         &self,
-        call: StreamedCall,
+        index: usize,
+        mut call: StreamedCall,
         timeout: Duration,
     ) -> Result<T> {
-        match tokio::time::timeout(timeout, call.receive_response()).await {
-            Ok(Some((status, body))) if status.is_success() => parse_json(status, &body),
-            Ok(Some((status, body))) => {
-                Err(parse_json::<ErrorResponse>(status, &body)?.error.into())
-            }
-            Ok(None) => Err(Error::Transport {
-                url: self.0.url.clone(),
-                cause: "the call stream was closed".into(),
-            }),
-            Err(_) => {
-                self.0.stream.iter().for_each(|stream| lock_mutex(stream).detach_connection());
-                Err(Error::Timeout { timeout })
-            }
+        let (replica, term) = (self.0.replicas.get_replica(index), call.term.take());
+        let Ok(response) = tokio::time::timeout(timeout, call.receive_response()).await else {
+            lock_mutex(&replica.stream).detach_connection();
+            return Err(Error::Timeout { timeout });
+        };
+        let (status, body) = response.ok_or_else(|| Error::Transport {
+            url: replica.url.clone(),
+            cause: "the call stream was closed".into(),
+        })?;
+        self.0.replicas.check_term(index, term.as_ref())?;
+        if status.is_success() {
+            return parse_json(status, &body);
         }
+        let ErrorResponse { error } = parse_json(status, &body)?;
+        if error.code == ErrorCode::NotActive {
+            lock_mutex(&replica.stream).detach_connection();
+        }
+        Err(error.into())
     }
 
     /// A failure needs no report, since the calls continue over HTTP.
-    async fn upgrade_connection(self) -> Option<()> {
-        let request = Request::get(format!("{}/v1/stream", self.0.url))
+    async fn upgrade_connection(self, index: usize) -> Option<()> {
+        let replicas = &self.0.replicas;
+        let request = replicas
+            .build_request(index, "/v1/stream")
             .header(AUTHORIZATION, &self.0.authorization)
             .header(CONNECTION, "upgrade")
             .header(UPGRADE, PROTOCOL);
-        let response = self.0.pool.request(request.body(Full::default()).ok()?).await.ok()?;
+        let response = replicas.pool.request(request.body(Full::default()).ok()?).await.ok()?;
+        let term = replicas.record_term(response.headers());
         let connection = hyper::upgrade::on(response).await.ok()?;
-        lock_mutex(self.0.stream.as_ref()?).attach_connection(connection);
+        lock_mutex(&replicas.get_replica(index).stream).attach_connection(connection, term);
         Some(())
     }
 
@@ -210,24 +246,57 @@ impl Client {
         method: Method,
         path: &str,
         body: Vec<u8>,
-    ) -> Result<Response<Incoming>> {
-        let mut builder = Request::builder();
-        if let (Some(secrets), &Method::POST) = (&self.0.rotation_secrets, &method) {
+    ) -> Result<(ResponseSource, Response<Incoming>)> {
+        let body = Bytes::from(body);
+        let call = |index| self.fetch_from_replica(index, &method, path, body.clone());
+        self.0.replicas.call_active_replica(method == Method::GET, call).await
+    }
+
+    /// Runs `read` on a response's body, unless another replica has become active.
+    pub(crate) async fn read_from_source<T>(
+        &self,
+        source: &ResponseSource,
+        read: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let value = self.0.replicas.abort_on_switch(source.index, read).await?;
+        self.0.replicas.check_term(source.index, source.term.as_ref()).map(|()| value)
+    }
+
+    async fn fetch_from_replica(
+        &self,
+        index: usize,
+        method: &Method,
+        path: &str,
+        body: Bytes,
+    ) -> Result<(ResponseSource, Response<Incoming>)> {
+        let replicas = &self.0.replicas;
+        let mut builder = replicas.build_request(index, path);
+        if let (Some(secrets), &Method::POST) = (&self.0.rotation_secrets, method) {
             builder = builder.header(ROTATION_SECRET_HEADER, secrets);
         }
-        let request = builder
+        let mut request = builder
             .method(method)
-            .uri(format!("{}{path}", self.0.url))
             .header(AUTHORIZATION, &self.0.authorization)
             .header(CONTENT_TYPE, HeaderValue::from_static("application/json"))
             .body(Full::from(body))
             .map_err(|error| Error::Configuration(format!("path {path:?}: {error}")))?;
-        let response = self.0.pool.request(request).await;
+        let connection = capture_connection(&mut request);
+        let response = replicas.pool.request(request).await;
         let response = response.map_err(|error| self.convert_error(&error, error.is_connect()))?;
-        if response.status().is_success() {
-            return Ok(response);
+        let term = replicas.record_term(response.headers());
+        let result = match response.status().is_success() {
+            true => Ok(response),
+            false => Err(self.read_error(response).await),
+        };
+        let is_standby =
+            matches!(&result, Err(error) if error.code() == Some(ErrorCode::NotActive));
+        if !is_standby {
+            replicas.check_term(index, term.as_ref())?;
+        } else if let Some(connection) = &*connection.connection_metadata() {
+            // A load balancer may route a new connection to another replica.
+            connection.poison();
         }
-        Err(self.read_error(response).await)
+        Ok((ResponseSource { index, term }, result?))
     }
 
     async fn read_error(&self, response: Response<Incoming>) -> Error {
@@ -247,7 +316,7 @@ impl Client {
                 ApiError::new(ErrorCode::TooLarge, message).into()
             }
             (Ok((_, false)) | Err(Error::InvalidResponse { .. }), 408 | 429 | 500..) => {
-                Error::Proxy { url: self.0.url.clone(), status, retry_after }
+                Error::Proxy { url: self.url().into(), status, retry_after }
             }
             (Ok((error, _)), _) => error.into(),
             (Err(error), _) => error,
@@ -270,7 +339,7 @@ impl Client {
         while let Some(source) = error.source() {
             error = source;
         }
-        let (url, cause) = (self.0.url.clone(), error.to_string());
+        let (url, cause) = (self.url().into(), error.to_string());
         if is_connect { Error::Connect { url, cause } } else { Error::Transport { url, cause } }
     }
 }

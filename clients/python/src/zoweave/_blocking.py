@@ -195,8 +195,8 @@ class Agent:
 class Client:
     """Close it so that its last acknowledgements are sent."""
 
-    def __init__(self, url: str | None = None, token: str | None = None) -> None:
-        """url and token default to the environment variables ZOWEAVE_URL and ZOWEAVE_TOKEN."""
+    def __init__(self, url: str | Sequence[str] | None = None, token: str | None = None) -> None:
+        """The arguments are those of AsyncClient."""
         self._thread = LoopThread()
         try:
             self._client = self._thread.run_function(lambda: AsyncClient(url, token))

@@ -18,8 +18,12 @@ from ._types import JsonObject
 class AsyncClient:
     """Create it within an event loop, and close it so that its last acknowledgements are sent."""
 
-    def __init__(self, url: str | None = None, token: str | None = None) -> None:
-        """url and token default to the environment variables ZOWEAVE_URL and ZOWEAVE_TOKEN."""
+    def __init__(self, url: str | Sequence[str] | None = None, token: str | None = None) -> None:
+        """url and token default to the environment variables ZOWEAVE_URL and ZOWEAVE_TOKEN.
+
+        For a node with replicas, url is a list, or has commas between the URLs.
+        """
+        url = url if url is None or isinstance(url, str) else ",".join(url)
         url, token = _get_setting("url", url), _get_setting("token", token)
         self._transport = Transport(url, token)
         self._leases = LeaseKeeper(Transport(url, token, uses_stream=False))

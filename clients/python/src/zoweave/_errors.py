@@ -22,7 +22,7 @@ class ApiError(ZoweaveError):
     def __init__(self, code: str, message: str) -> None:
         super().__init__(f"{message} ({code})")
         self.code = code
-        self.is_transient = code in ("backpressure", "unavailable", "timeout")
+        self.is_transient = code in ("backpressure", "not_active", "unavailable", "timeout")
         self.may_have_been_applied = code in ("unavailable", "timeout", "internal")
 
     @classmethod

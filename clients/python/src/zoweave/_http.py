@@ -5,6 +5,7 @@ A lone message needs four HTTP calls, so a general client's overhead would domin
 """
 
 import asyncio
+import json
 import ssl
 import time
 from contextlib import suppress
@@ -15,6 +16,7 @@ import httptools
 
 from ._call_stream import MAX_FRAME_BODY_BYTES, STREAMED_PATHS, CallStream
 from ._errors import NodeConnectionError
+from ._terms import Term, TermTracker, parse_term
 
 # It exceeds each wait that the client or the node sets.
 _RESPONSE_TIMEOUT = 90
@@ -29,6 +31,14 @@ class Response(NamedTuple):
     status: int
     retry_after: bytes
     body: bytes
+    term: Term | None
+
+    def has_error_code(self, code: str) -> bool:
+        """code is one of those with status 503."""
+        try:
+            return self.status == 503 and json.loads(self.body)["error"]["code"] == code
+        except (ValueError, KeyError, TypeError):
+            return False
 
 
 class _Connection(asyncio.Protocol):
@@ -39,6 +49,7 @@ class _Connection(asyncio.Protocol):
         self._parser = httptools.HttpResponseParser(self)
         self._chunks: list[bytes] = []
         self._retry_after = b""
+        self._term: Term | None = None
         self._response: asyncio.Future[Response] | None = None
 
     async def fetch_response(self, request: bytes) -> Response:
@@ -69,6 +80,8 @@ class _Connection(asyncio.Protocol):
     def on_header(self, name: bytes, value: bytes) -> None:
         if name.lower() == b"retry-after":
             self._retry_after = value
+        elif name.lower() == b"zoweave-term":
+            self._term = parse_term(value)
 
     def on_body(self, chunk: bytes) -> None:
         self._chunks.append(chunk)
@@ -76,8 +89,9 @@ class _Connection(asyncio.Protocol):
     def on_message_complete(self) -> None:
         if self._response and not self._response.done():
             status = self._parser.get_status_code()
-            self._response.set_result(Response(status, self._retry_after, b"".join(self._chunks)))
-        self._retry_after = b""
+            body = b"".join(self._chunks)
+            self._response.set_result(Response(status, self._retry_after, body, self._term))
+        self._retry_after, self._term = b"", None
         self._chunks.clear()
         self.idle_since = time.monotonic()
         if not self._parser.should_keep_alive():
@@ -87,7 +101,8 @@ class _Connection(asyncio.Protocol):
 class ConnectionPool:
     """It has no size limit: long polls hold their connections, and could block acknowledgements."""
 
-    def __init__(self, url: str, token: str, *, uses_stream: bool) -> None:
+    def __init__(self, url: str, token: str, terms: TermTracker, *, uses_stream: bool) -> None:
+        self._terms = terms
         self._uses_stream = uses_stream
         self._url = urlsplit(url.strip().rstrip("/"))
         if self._url.scheme not in ("http", "https") or not self._url.hostname:
@@ -103,21 +118,53 @@ class ConnectionPool:
         self._connections: set[_Connection] = set()
         self._idle_connections: list[_Connection] = []
         self._stream: CallStream | None = None
+        self._stream_term: Term | None = None
+        self._connect_timeouts: set[asyncio.Timeout] = set()
         self._upgrading: asyncio.Task[None] | None = None
 
     async def fetch_response(self, method: str, path: str, body: bytes) -> Response:
-        """Never repeats the request."""
+        """Never repeats the request. Discards a response whose term is superseded."""
+        response = await self._exchange_request(method, path, body)
+        self._terms.record_term(response.term)
+        if response.has_error_code("not_active"):
+            # A load balancer may route new connections to another replica.
+            if path != "/readyz":
+                self.close_idle_connections()
+                self._close_stream()
+        elif self._terms.is_superseded(response.term):
+            self.close_idle_connections()
+            error = ConnectionError("its response has a superseded term")
+            raise self._convert_error(error, may_have_been_applied=True)
+        return response
+
+    def abort_calls(self) -> None:
+        """Closes all connections. The pool remains usable."""
+        if self._upgrading:
+            self._upgrading.cancel()
+        self._close_stream()
+        for timeout in self._connect_timeouts:
+            if not timeout.expired():
+                timeout.reschedule(0)
+        for connection in list(self._connections):
+            self._close_connection(connection)
+
+    def close_idle_connections(self) -> None:
+        while self._idle_connections:
+            self._close_connection(self._idle_connections.pop())
+
+    async def _exchange_request(self, method: str, path: str, body: bytes) -> Response:
         is_streamable = self._uses_stream and method == "POST" and path in STREAMED_PATHS
         if (
             is_streamable
             and len(body) <= MAX_FRAME_BODY_BYTES
             and (stream := self._prepare_stream())
         ):
+            term = self._stream_term
             try:
                 status, content = await stream.fetch_response(path, body, _RESPONSE_TIMEOUT)
             except OSError as error:
                 raise self._convert_error(error, may_have_been_applied=True) from error
-            return Response(status, b"", content)
+            return Response(status, b"", content, term)
         request = self._format_request(method, path, body)
         connection = None
         try:
@@ -136,20 +183,13 @@ class ConnectionPool:
             self._close_connection(self._idle_connections.pop(0))
         return response
 
-    def close(self) -> None:
-        if self._upgrading:
-            self._upgrading.cancel()
+    def _close_stream(self) -> None:
         if self._stream:
             self._stream.transport.abort()
-        for connection in list(self._connections):
-            self._close_connection(connection)
-
-    def close_idle_connections(self) -> None:
-        while self._idle_connections:
-            self._close_connection(self._idle_connections.pop())
 
     def _format_request(self, method: str, path: str, body: bytes, headers: str = "") -> bytes:
         target = quote(self._url.path + path, safe="/?&=%@:+,")
+        headers += self._terms.header_line
         head = f"{quote(method.upper())} {target} HTTP/1.1\r\n{self._headers}{headers}"
         return b"%bContent-Length: %d\r\n\r\n%b" % (head.encode(), len(body), body)
 
@@ -159,6 +199,8 @@ class ConnectionPool:
 
     def _prepare_stream(self) -> CallStream | None:
         """Returns None if the call must use HTTP. Opens a closed stream in the background."""
+        if self._terms.is_superseded(self._stream_term):
+            self._close_stream()
         if self._stream and self._stream.is_open():
             return self._stream if self._stream.has_capacity() else None
         if self._upgrading is None or self._upgrading.done():
@@ -166,8 +208,7 @@ class ConnectionPool:
         return None
 
     async def _upgrade_connection(self) -> None:
-        if self._stream:
-            self._stream.transport.abort()
+        self._close_stream()
         request = self._format_request(
             "GET", "/v1/stream", b"", "Connection: upgrade\r\nUpgrade: zoweave\r\n"
         )
@@ -175,7 +216,9 @@ class ConnectionPool:
         with suppress(OSError):
             connection = await self._open_connection()
             try:
-                if (await connection.fetch_response(request)).status == 101:
+                if (response := await connection.fetch_response(request)).status == 101:
+                    self._terms.record_term(response.term)
+                    self._stream_term = response.term
                     self._connections.discard(connection)
                     self._stream = CallStream(connection.transport)
             finally:
@@ -193,10 +236,14 @@ class ConnectionPool:
         return None
 
     async def _open_connection(self) -> _Connection:
-        async with asyncio.timeout(_RESPONSE_TIMEOUT):
-            transport, connection = await asyncio.get_running_loop().create_connection(
-                _Connection, *self._address, ssl=self._tls
-            )
+        async with asyncio.timeout(_RESPONSE_TIMEOUT) as timeout:
+            self._connect_timeouts.add(timeout)
+            try:
+                transport, connection = await asyncio.get_running_loop().create_connection(
+                    _Connection, *self._address, ssl=self._tls
+                )
+            finally:
+                self._connect_timeouts.remove(timeout)
         connection.transport = transport
         self._connections.add(connection)
         return connection

@@ -8,8 +8,9 @@ from email.utils import parsedate_to_datetime
 from typing import Any
 
 from ._errors import ApiError, ClosedError, NodeConnectionError, ZoweaveError
-from ._http import ConnectionPool, Response
+from ._http import Response
 from ._json import decode_json, encode_json
+from ._replicas import ReplicaSet
 from ._types import JsonObject
 
 POLL_WAIT_MS = 20_000
@@ -23,11 +24,12 @@ _MAX_RETRY_AFTER = 60
 _MAX_OPEN_LOOKUPS = 32
 # The node's codes for the statuses that a proxy also uses.
 _NODE_ERROR_CODES = {
-    413: "too_large",
-    429: "backpressure",
-    500: "internal",
-    503: "unavailable",
-    504: "timeout",
+    (413, "too_large"),
+    (429, "backpressure"),
+    (500, "internal"),
+    (503, "not_active"),
+    (503, "unavailable"),
+    (504, "timeout"),
 }
 
 logger = logging.getLogger("zoweave")
@@ -47,7 +49,7 @@ class Backoff:
 
 class Transport:
     def __init__(self, url: str, token: str, *, uses_stream: bool = True) -> None:
-        self._pool = ConnectionPool(url, token, uses_stream=uses_stream)
+        self._replicas = ReplicaSet(url, token, uses_stream=uses_stream)
         self._lookups = asyncio.Semaphore(_MAX_OPEN_LOOKUPS)
         self._is_closed = False
 
@@ -57,7 +59,7 @@ class Transport:
         if self._is_closed:
             raise ClosedError
         data = encode_json(body) if isinstance(body, dict) else body
-        response = await self._pool.fetch_response(method, path, data or b"")
+        response = await self._replicas.fetch_response(method, path, data or b"")
         try:
             result = decode_json(response.body)
             if response.status < 300:
@@ -82,18 +84,18 @@ class Transport:
                 await backoff.sleep(error)
 
     def close_idle_connections(self) -> None:
-        self._pool.close_idle_connections()
+        self._replicas.close_idle_connections()
 
     async def close(self) -> None:
         self._is_closed = True
-        self._pool.close()
+        self._replicas.close()
         # The event loop closes the sockets in its next iteration.
         await asyncio.sleep(0)
 
 
 def _classify_error(status: int, refusal: ApiError | None) -> ZoweaveError:
     """A proxy's body can have the same form as the node's refusal."""
-    if refusal and refusal.code == _NODE_ERROR_CODES.get(status):
+    if refusal and (status, refusal.code) in _NODE_ERROR_CODES:
         return refusal
     message = f"the response with status {status} is not from a Zoweave node"
     if status == 413:

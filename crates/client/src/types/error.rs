@@ -50,6 +50,8 @@ pub enum ErrorCode {
     Backpressure,
     /// The node is starting, stopping or waiting for its hub. Repeat the call after a delay.
     Unavailable,
+    /// This replica of the node is not the active one. Repeat the call at another.
+    NotActive,
     /// The wait ended first. The operation may still complete.
     Timeout,
     /// A defect of the node, or a code that this client does not know.
@@ -75,14 +77,14 @@ impl ErrorCode {
             Self::TooLarge => 413,
             Self::Backpressure => 429,
             Self::Internal => 500,
-            Self::Unavailable => 503,
+            Self::Unavailable | Self::NotActive => 503,
             Self::Timeout => 504,
         }
     }
 
     /// Returns whether the same call can succeed later with no other action.
     pub fn is_transient(self) -> bool {
-        matches!(self, Self::Backpressure | Self::Unavailable | Self::Timeout)
+        matches!(self, Self::Backpressure | Self::Unavailable | Self::NotActive | Self::Timeout)
     }
 }
 

@@ -18,6 +18,7 @@ pub mod limits;
 mod message;
 mod submission;
 mod task;
+mod term;
 mod transcript;
 
 pub use address::*;
@@ -33,6 +34,7 @@ pub use inbox::*;
 pub use message::*;
 pub use submission::*;
 pub use task::*;
+pub use term::*;
 pub use transcript::*;
 pub use zoweave_types::{
     AgentId, Alert, AlertKind, Digest, Failure, FailureReason, Headers, HubId, MessageId, Name,
