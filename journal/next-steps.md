@@ -19,7 +19,6 @@ MCP still tracks questions by itself, and the libraries poll once per agent.
 
 The README's [known issues](../README.md#known-issues) rank them, and each [bug's file](bugs/README.md) says what a fix needs, or why none exists.
 CI skips only the slow test of 29.11. Five open bugs are cases in which 0.3 did better, or probably did: 57.2, 57.3, 58.5, 58.7, and the last second of 4.9.
-Bug 58.8 still lets held mail vanish, after an emergency rotation.
 
 One fix was withdrawn, and is in the history only: `15d92a09` for [7.13](bugs/7.13-unoffered-claims-fail.md).
 

@@ -47,7 +47,7 @@ The last three rows came later, and failed none of those seeds or of the first 4
 
 ## New checks and workloads
 
-`NoSilentLoss` has two exemptions. `LostMailUnderStolenKey` needs an emergency rotation or a fork after the copy's key. `LostMailAtFaultyHub` applies to a copy that
+`NoSilentLoss` has two exemptions. `LostMailOfForkedSender` needs a fork after the copy's key. `LostMailAtFaultyHub` applies to a copy that
 never reached its recipient, if any hub was restored, the federation changed, or the copy was corrupted. The check omits tasks' messages and those that have expired by the run's end.
 
 No task may change over 2 s after its deadline, and none may be open beyond it at a run's end.

@@ -24,7 +24,7 @@ A timeout alone would report an ordinary rotation's mail whenever the sender is 
 Only a recovery raises the fence, and every other sender still has the message and learns its outcome. Bodies are kept after any rotation all the same,
 since the restore can follow it. A hub that strips the rotation's statement hides the fence, but can also drop the mail.
 
-A copy that arrives after a known emergency rotation is not kept. A message that the inbox had already stored is reported even then: it takes no further space, and is marked.
+We first kept no copy that arrived after a known emergency rotation, which lost mail silently ([58.8](bugs/58.8-emergency-rotation-discards-lost-mail.md)).
 
 ## Why a stranded message keeps its row
 

@@ -1,10 +1,10 @@
 # 58.8 A restore and an emergency rotation discard mail without a dead letter
 
-State: open
+State: fixed
 
 ## Found by
 
-The [review of transcripts and superseded mail](../transcript-review.md). The [guarantees](../../docs/guarantees.md#limits) state the exception.
+The [review of transcripts and superseded mail](../transcript-review.md).
 
 ## Symptom
 
@@ -12,14 +12,18 @@ The [review of transcripts and superseded mail](../transcript-review.md). The [g
 
 ## Cause
 
-The node keeps no body under a key that a known emergency has revoked, by [design](../superseded-mail.md#which-rotations-count).
+The node kept no body under a key that a known emergency had revoked, so that a thief could fill no share of its disk.
+
+## Fix
+
+It keeps the body after any rotation. Honest hubs take no further mail under a revoked key, so a thief gains only space for what it had sent before, which the inbox would have stored too.
+Keeping it only below the sender's fence would not do: the restore can also follow the emergency rotation. The simulator's exemption for this case is gone.
 
 ## Tests
 
-`test_lost_mail_is_kept_after_an_emergency_rotation` in `tests/regressions/test_restored_senders.py` is expected to fail.
+`test_lost_mail_is_kept_after_an_emergency_rotation` in `tests/regressions/test_restored_senders.py`, and the two tests with `emergency_rotation` in their
+names in `crates/sim/tests/scripted/messaging/restored_senders.rs`. They replace one that required the loss.
 
-## Remaining
+## Cost
 
-If a restored sender makes an emergency rotation before its recipient's node has fetched the mail that the restore lost, that mail leaves only `envelope_rejected` events.
-
-Keeping the body whenever the sender's fence is above its key would end this. A known thief could then fill that sender's share for unverified mail, which holds its stream at the hub until an operator deletes the dead letters.
+A thief's waiting mail takes space in that sender's share for unverified mail until it expires.

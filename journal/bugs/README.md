@@ -22,7 +22,6 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [55.1](55.1-joined-group-counts-as-restored.md) A new group counts as restored if its cosigners ever were
 - [57.3](57.3-cosigners-restore-fails-crashed-nodes-mail.md) The restore of four cosigners fails the waiting mail of a node that only crashed
 - [58.5](58.5-unread-tasks-block-the-read-one.md) Unread tasks block the task that is being read
-- [58.8](58.8-emergency-rotation-discards-lost-mail.md) A restore and an emergency rotation discard mail without a dead letter
 - [59.3](59.3-restart-repeats-recovery.md) A restart repeats the recovery of an agent that awaits a bound on its lost rotations
 
 ## Partly fixed
@@ -367,6 +366,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [58.3](58.3-command-exits-at-restart.md) `task open --wait` exits when the worker restarts
 - [58.4](58.4-deleted-dead-letters-keep-space.md) Deleted unverified dead letters block their sender's later mail
 - [58.6](58.6-invalid-index-fails-other-tasks.md) One invalid index fails the reads of all tasks
+- [58.8](58.8-emergency-rotation-discards-lost-mail.md) A restore and an emergency rotation discard mail without a dead letter
 - [59.1](59.1-finished-message-waits-behind-gap.md) A restored inbox counts a finished message that it never offers
 - [59.2](59.2-pre-vote-restarts-before-far-reply.md) A group with a round trip of over 1 s starts no view after a cold start
 - [60.1](60.1-cold-start-during-drain-withholds-notices.md) A cold start during a drain withholds the notices of attached agents

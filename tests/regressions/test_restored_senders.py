@@ -109,7 +109,6 @@ def test_deleting_unverified_dead_letters_admits_later_mail(cluster):
     assert_promise((texts, len(deleted_ids)) == (["y"], message_count), (texts, len(deleted_ids)))
 
 
-@pytest.mark.known_bug("58.8")
 def test_lost_mail_is_kept_after_an_emergency_rotation(cluster):
     sender, recipient, address = start_pair(cluster, "mailbox")
     backup = sender.create_backup()

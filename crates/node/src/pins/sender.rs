@@ -12,11 +12,8 @@ use zoweave_protocol::{
 use zoweave_runtime::store::AdmissionError;
 
 use super::table::{self, KnownNotice, Pin};
-use super::{Initiator, Pins, is_emergency_rotation};
+use super::{Initiator, Pins};
 use crate::Context;
-
-/// Bounds the reads for one envelope. Hourly rotations replace 168 keys within the longest lifetime.
-const MAX_SUPERSEDED_KEY_COUNT: u32 = 256;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum SenderCheck {
@@ -104,8 +101,8 @@ impl Pins {
         }
     }
 
-    /// Returns the signing key of a rejected envelope's tip, if rotations have replaced it of which none is a
-    /// known emergency. A signature with it verifies nothing that a handler may get.
+    /// Returns the signing key of a rejected envelope's tip, if rotations have replaced it.
+    /// A thief may have that key, so its signature verifies nothing that a handler may get.
     pub fn find_superseded_key(
         &mut self,
         context: &Context,
@@ -114,14 +111,10 @@ impl Pins {
         let (EnvelopeHeader { sender, sender_hub, sender_tip: tip, .. }, store) =
             (*header, &context.io.store);
         let pinned_number = self.table.get_tip(store, sender)?.sequence_number;
-        let rotation_count = pinned_number.checked_sub(tip.sequence_number)?;
         let event = table::get_event(store, sender, tip.sequence_number)?;
-        let is_superseded = (1..=MAX_SUPERSEDED_KEY_COUNT).contains(&rotation_count)
+        let is_superseded = tip.sequence_number < pinned_number
             && (event.tip(), event.home_hub()) == (tip, sender_hub)
-            && !self.is_duplicitous(sender)
-            && !(tip.sequence_number + 1..=pinned_number)
-                .filter_map(|number| table::get_event(store, sender, number))
-                .any(|later| is_emergency_rotation(&later));
+            && !self.is_duplicitous(sender);
         is_superseded.then(|| event.signing_key())
     }
 

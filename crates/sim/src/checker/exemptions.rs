@@ -70,8 +70,8 @@ pub enum Exemption {
     OrderAcrossOutboxes,
     /// The history does not say whether an expired update was transmitted.
     UnloggedExpiryOfUpdate,
-    /// An emergency rotation or a fork followed the key of a copy that its restored sender has lost.
-    LostMailUnderStolenKey,
+    /// A fork followed the key of a copy that its restored sender has lost.
+    LostMailOfForkedSender,
     /// Such a copy was only at hubs, and a hub was restored or removed, or corrupted it.
     LostMailAtFaultyHub,
     /// The history lacks the faults of links and disks that explain a health alert.

@@ -3,7 +3,7 @@
 
 use zoweave_client::types::{DeadLetter, EventData, ListQuery, Page, QueueInfo};
 use zoweave_node::command::InboxCommand;
-use zoweave_protocol::{AgentId, EnvelopeHeader, FailureReason, KeyEvent, RotationReason};
+use zoweave_protocol::{AgentId, EnvelopeHeader, FailureReason};
 
 use super::message_model::Message;
 use super::{Check, Exemption, Model, ensure};
@@ -31,7 +31,7 @@ impl Check<'_> for DeadLetterCheck {
 impl Simulation {
     /// Checks the mail between `agents`. It holds once no fault is left, and all their messages are final.
     pub fn check_held_mail(&mut self, agents: &[Agent]) -> Result<(), String> {
-        let (mut dead_letters, mut key_events) = (Vec::new(), Vec::new());
+        let mut dead_letters = Vec::new();
         for agent in agents {
             let query = ListQuery { agent: Some(agent.name.clone()), ..ListQuery::default() };
             let queues: Page<QueueInfo> =
@@ -44,8 +44,6 @@ impl Simulation {
             let page: Page<DeadLetter> =
                 self.call_node(agent.node, InboxCommand::ListDeadLetters(query));
             dead_letters.extend(page.items);
-            let store = self.take_backup(Host::Node(agent.node)).snapshot.open_store();
-            key_events.extend(zoweave_node::read_log(&store, agent.id, 0, usize::MAX));
         }
         let model = self.build_model();
         let is_checked = |id| agents.iter().any(|agent| agent.id == id);
@@ -73,8 +71,7 @@ impl Simulation {
                 }
                 Some(FailureReason::SenderRestored) => {
                     ensure!(
-                        dead_letter.is_some()
-                            || self.is_accounted_for(&model, *index, recipient, &key_events),
+                        dead_letter.is_some() || self.is_accounted_for(&model, *index, recipient),
                         "{index:?} was held by a hub or its recipient, and has neither an outcome nor a dead letter"
                     );
                 }
@@ -86,13 +83,7 @@ impl Simulation {
     }
 
     /// Whether a message that its sender has lost needs no dead letter.
-    fn is_accounted_for(
-        &self,
-        model: &Model,
-        index: MessageIndex,
-        recipient: AgentId,
-        key_events: &[KeyEvent],
-    ) -> bool {
+    fn is_accounted_for(&self, model: &Model, index: MessageIndex, recipient: AgentId) -> bool {
         let message @ &Message { sender, id, creation_index, .. } =
             model.messages.get_message(index);
         let (mut node_copy, mut hub_copy, mut has_hub_fault) = (None, None, false);
@@ -150,18 +141,11 @@ impl Simulation {
         let Some(header) = node_copy.or(hub_copy.filter(is_at_hub)) else {
             return true;
         };
-        let has_emergency = key_events.iter().any(|event| {
-            event.agent() == sender.id
-                && event.sequence_number() > header.sender_tip.sequence_number
-                && event.claims_reason(RotationReason::Emergency)
-        });
         // The recipient fails the messages of an ended task, and any that has expired.
         message.task.is_some()
             || header.expires_at <= self.wall_time() + model.compute_clock_error(message)
-            || model.apply_exemption(
-                Exemption::LostMailUnderStolenKey,
-                has_emergency || model.may_be_forked(sender.id),
-            )
+            || model
+                .apply_exemption(Exemption::LostMailOfForkedSender, model.may_be_forked(sender.id))
             || model.apply_exemption(
                 Exemption::LostMailAtFaultyHub,
                 node_copy.is_none() && has_hub_fault,

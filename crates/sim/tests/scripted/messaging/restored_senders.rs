@@ -277,14 +277,29 @@ fn rotation_causes_no_dead_letter_however_late_its_copies_are() {
 }
 
 #[test]
-fn body_that_arrives_after_an_emergency_rotation_is_not_kept() {
+fn lost_mail_is_reported_after_an_emergency_rotation() {
     let (mut simulation, alice, _) = lose_messages(Holder::Mailbox, 1);
     simulation.rotate_agent(&alice, RotateRequest { emergency: true, ..RotateRequest::default() });
     resume_recipient(&mut simulation);
-    assert_eq!(
-        (list_dead_letters(&mut simulation, 1), count_stored_bodies(&mut simulation)),
-        (vec![], 0)
-    );
+    assert_eq!(list_unverified_payloads(&mut simulation).len(), 1);
+    assert_eq!(list_queues(&mut simulation), []);
+}
+
+#[test]
+fn lost_mail_is_reported_if_the_restore_follows_an_emergency_rotation() {
+    let (mut simulation, alice, bob) = start_holding(Holder::Mailbox);
+    let backup = simulation.take_backup(ALICE_NODE);
+    send_numbered(&mut simulation, &alice, &bob, 1);
+    simulation.run_for(4 * SETTLE_TIME);
+    hold_transfers(&mut simulation, Host::Hub(0));
+    simulation.rotate_agent(&alice, RotateRequest { emergency: true, ..RotateRequest::default() });
+    resume_recipient(&mut simulation);
+    assert_eq!(list_dead_letters(&mut simulation, 1), []);
+
+    restore_node(&mut simulation, &alice, &backup);
+    simulation.run_for(REPORT_TIME);
+
+    assert_eq!(list_unverified_payloads(&mut simulation).len(), 1);
 }
 
 #[test]
