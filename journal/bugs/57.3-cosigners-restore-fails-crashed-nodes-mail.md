@@ -17,8 +17,7 @@ A new view needs the trusted logs of a majority. The two intact hubs are none, s
 
 ## Fix
 
-None was tried. The four restored members could have formed a later view without the other two, and confirmed claims in it. Trusting the intact logs would then run a handler twice.
-A fix needs evidence that they did not, such as the running backup's uninterrupted contact with the primary.
+None exists for a group that continues without any two members: trusting the intact logs would run a handler twice in [another history](../promises-against-0.3.md#why-573-stays).
 
 ## Tests
 

@@ -1,0 +1,31 @@
+# Which promises differ from those of 0.3
+
+The quorum log, placement by area and popular agents each changed a line of the guarantees. We compared each with what 0.3 did, and not only with what it said.
+
+| Difference | Verdict |
+|---|---|
+| An area's outage stops its groups. | Only with `area` hints, which an operator chooses ([placement](placement.md)). |
+| A cosigner can mislead a new primary about its log. | No new power. In 0.3 a member granted every `Promise` with a higher number, without a pre-vote (`views/member.rs`), so any cosigner could become the acting primary and attach a restored node. Its documents said that views assume honest voters. |
+| Every cosigner sees the times of claims. | Less privacy, and inherent: a majority now stores the claims, and each member needs their expiries to drop them. |
+| A memory snapshot of any age can go unnoticed. | 0.3 behaves the same. Its documents assumed that the clocks show the gap. |
+| A downtime counts from the backup after a restore. | 0.3 behaves the same, and did not say so. |
+| A popular agent's entry can be 5 s stale ([57.2](bugs/57.2-first-message-sealed-for-revoked-key.md)). | Within P2's bound, and the same exposure as a pin's, but new for a first contact. |
+| A majority's rollback by less than a second goes unnoticed. | Within the stated limit of bug 4.9, but 0.3 noticed more such cases. A counter per batch was half of its CPU time. |
+| Four restored cosigners and a restarted primary fail waiting mail ([57.3](bugs/57.3-cosigners-restore-fails-crashed-nodes-mail.md)). | Worse than 0.3 in this history, and better in another; see below. |
+
+## Why 57.3 stays
+
+Take a group of six, whose primary P and backup B are intact.
+
+- **History 1.** The node and P crash. The other four are restored.
+- **History 2.** P and B are cut off. The other four form a view, confirm a claim, and a handler runs. Then those four are restored, P crashes, and the node is rolled back in place to the version that P and B have.
+
+B hears nothing from the others in both, and every disk ends with the same bytes. The first history should process the waiting message, and the second must not. So a group that continues
+without any two members either fails that message in both, or runs its handler twice in the second. By our reading of its code, 0.3 chose the latter without saying so; we did not run history 2 on it.
+The quorum log fails the message, with a reason. In exchange, the restore of the primary or the backup while the other restarts no longer fails anything.
+
+| Rejected option | Why |
+|---|---|
+| Trust the intact logs if the node has no restore mark | History 2 has none. |
+| Count a refused connection as proof that the four were down | A firewall refuses too. |
+| Require P or B in every view | The loss of those two would stop the group. |
