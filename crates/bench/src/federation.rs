@@ -7,8 +7,8 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tempfile::TempDir;
 use zoweave::local::{LocalFederation, Topology, WAIT_TIMEOUT};
 use zoweave_protocol::wire::SessionFrame;
-use zoweave_protocol::wire::session::{Intent, KeyProof, Login};
-use zoweave_protocol::{Digest, Frame, HubEntry, HubId, ProcessId, Registration, RotationSecret};
+use zoweave_protocol::wire::session::{Intent, KeyProof, Login, ProcessKey};
+use zoweave_protocol::{Digest, Frame, HubEntry, HubId, Registration, RotationSecret};
 use zoweave_runtime::network::ClientLink;
 
 const CONCURRENT_DIAL_COUNT: usize = 32;
@@ -44,7 +44,7 @@ impl Fixture {
                 ClientLink::connect(&self.hub().address, self.hub().id.public_key(), None).await?;
             link.send(SessionFrame::Join {
                 invitation,
-                process_id: ProcessId(rand::random()),
+                process: ProcessKey::from_seed(rand::random()).sign_binding(link.binding()),
                 capabilities: Default::default(),
             });
             while receive_frame(&mut link).await? != SessionFrame::Joined.into() {}

@@ -8,8 +8,8 @@ use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
 use zoweave_protocol::key_log::RotationSecret;
 use zoweave_protocol::wire::SessionFrame;
-use zoweave_protocol::wire::session::{KeyProof, Login, Verdict};
-use zoweave_protocol::{Digest, Frame, HubEntry, Invitation, ProcessId, SigningKey};
+use zoweave_protocol::wire::session::{KeyProof, Login, ProcessKey, Verdict};
+use zoweave_protocol::{Digest, Frame, HubEntry, Invitation, SigningKey};
 use zoweave_runtime::network::ClientLink;
 
 use crate::federation::{Fixture, build_first_login, receive_frame};
@@ -22,7 +22,7 @@ const CLIENT_COUNT: u32 = 8_000;
 #[derive(Clone)]
 struct Client {
     invitation: Invitation,
-    process_id: ProcessId,
+    process_seed: [u8; 32],
     key: SigningKey,
     login: Login,
 }
@@ -72,17 +72,18 @@ impl Client {
         let secret = RotationSecret::from_bytes(rand::random());
         Self {
             invitation: invitation.clone(),
-            process_id: ProcessId(rand::random()),
+            process_seed: rand::random(),
             key: secret.derive_keys("0", 0).signing_key,
             login: build_first_login(&secret, 0, invitation.hub, Digest::MIN),
         }
     }
 
     async fn attach(self, hub: HubEntry) -> Result<ClientLink> {
-        let Self { invitation, process_id, key, login } = self;
+        let Self { invitation, process_seed, key, login } = self;
         let mut link = ClientLink::connect(&hub.address, hub.id.public_key(), None).await?;
         let proof = KeyProof::new(&key, link.binding(), login.agent, login.tip);
-        link.send(SessionFrame::Join { invitation, process_id, capabilities: Default::default() });
+        let process = ProcessKey::from_seed(process_seed).sign_binding(link.binding());
+        link.send(SessionFrame::Join { invitation, process, capabilities: Default::default() });
         link.send(SessionFrame::Login(vec![Login { proof, ..login }]));
         loop {
             if let Frame::Session(SessionFrame::LoginReplies(replies)) =

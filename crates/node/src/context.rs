@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use zoweave_client::types::EventData;
 use zoweave_protocol::wire::Capabilities;
+use zoweave_protocol::wire::session::ProcessKey;
 use zoweave_protocol::{
     AgentId, AlertKind, ExpectedNotice, Federation, HubId, Invitation, Notice, NoticeError,
     NoticeVerifier, ProcessId, Settings,
@@ -75,6 +76,7 @@ pub struct Context<'a> {
     pub io: &'a mut Io<Reply>,
     pub config: &'a NodeConfig,
     pub process_id: ProcessId,
+    pub(crate) process_key: &'a ProcessKey,
     pub federation: &'a mut Federation,
     pub(crate) access_rules: &'a mut AccessRules,
     pub(crate) alerts: &'a mut AlertLog,
@@ -88,6 +90,7 @@ pub struct Context<'a> {
 pub(crate) struct SharedState {
     config: NodeConfig,
     process_id: ProcessId,
+    process_key: ProcessKey,
     federation: Federation,
     access_rules: AccessRules,
     alerts: AlertLog,
@@ -99,9 +102,11 @@ pub(crate) struct SharedState {
 
 impl SharedState {
     pub(crate) fn new(config: NodeConfig, io: &mut Io<Reply>) -> Self {
-        let process_id = ProcessId(io.generate_bytes());
+        let process_key = ProcessKey::from_seed(io.generate_bytes());
+        let process_id = process_key.compute_process_id();
         Self {
             process_id,
+            process_key,
             event_log: EventLog::new(process_id),
             federation: load_latest_federation(&mut io.store, &config.federation),
             access_rules: AccessRules::load(&io.store),
@@ -117,6 +122,7 @@ impl SharedState {
         let Self {
             config,
             process_id,
+            process_key,
             federation,
             access_rules,
             alerts,
@@ -129,6 +135,7 @@ impl SharedState {
             io,
             config,
             process_id: *process_id,
+            process_key,
             federation,
             access_rules,
             alerts,

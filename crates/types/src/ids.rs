@@ -30,7 +30,7 @@ define_byte_array! {
     TaskId, 16, Hex, "task id"
 }
 define_byte_array! {
-    /// Drawn at random at each start of a hub or node.
+    /// New at each start: random for a hub, and the hash of a random public key for a node.
     ProcessId, 16, Hex, "process id"
 }
 define_byte_array! {

@@ -144,13 +144,13 @@ impl Sessions {
         frame: SessionFrame,
     ) {
         match frame {
-            SessionFrame::Join { invitation, process_id, .. } => {
+            SessionFrame::Join { invitation, process, .. } => {
                 let credential = self.admission.check_invitation(context, invitation);
-                self.handle_join(context, views, link, credential, process_id)
+                self.handle_join(context, views, link, credential, process)
             }
-            SessionFrame::JoinWithTicket { ticket, process_id, .. } => {
+            SessionFrame::JoinWithTicket { ticket, process, .. } => {
                 let credential = context.check_ticket(&ticket);
-                self.handle_join(context, views, link, credential, process_id)
+                self.handle_join(context, views, link, credential, process)
             }
             SessionFrame::CheckLink { home, process_id } => {
                 self.forward_link_check(context, link, home, process_id)

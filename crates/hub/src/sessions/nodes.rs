@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use zoweave_protocol::collections::{Cache, HashMap, HashSet};
+use zoweave_protocol::wire::session::ProcessProof;
 use zoweave_protocol::wire::{EarlyFrame, LinkError, SessionFrame};
 use zoweave_protocol::{AgentId, Digest, HubId, Invitation, InvitationId, ProcessId};
 use zoweave_runtime::LinkId;
@@ -95,7 +96,7 @@ impl Sessions {
         views: &Views,
         link: LinkId,
         credential: Result<NodeCredential, LinkError>,
-        process_id: ProcessId,
+        process: ProcessProof,
     ) {
         let (Some(binding), Some(LinkRole::Unauthenticated)) =
             (self.admission.bindings.swap_remove(&link), context.links.get_role(link))
@@ -108,6 +109,11 @@ impl Sessions {
         let credential @ NodeCredential { home, account: id, .. } = match credential {
             Ok(credential) => credential,
             Err(error) => return context.reject_link(link, error),
+        };
+        let Some(process_id) = process.verify(binding) else {
+            let reason = "its signature is not for this link's channel binding";
+            return context
+                .reject_link(link, LinkError::from_invalid_value("process proof", reason));
         };
         let limits = context.config.session_limits;
         let limit = limits.links.get().div_ceil(2);

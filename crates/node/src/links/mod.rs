@@ -274,8 +274,10 @@ impl Links {
         }
         if let Some(connection) = self.connections.get_mut(&link) {
             connection.binding = Some(binding);
-        } else if let Some((_, standby)) = self.find_standby(link) {
-            standby.binding = Some(binding);
+            let group = &self.groups[connection.slot.group_index];
+            group.send_join(context, (link, binding), group.primary);
+        } else {
+            self.handle_standby_opened(context, link, binding);
         }
     }
 
@@ -466,7 +468,6 @@ impl Links {
 
     fn assign_link(&mut self, context: &mut Context, slot: SlotId, link: LinkId) {
         let group = &mut self.groups[slot.group_index];
-        group.send_join(context, link, group.primary);
         let old_link = group.slots[slot.index].link.replace(link);
         assert_eq!(old_link, None, "{slot:?} got the second link {link}");
         let connection = Connection { slot, binding: None, hub_process_id: None, refusal: None };

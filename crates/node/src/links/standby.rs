@@ -132,6 +132,21 @@ impl Links {
         }
     }
 
+    pub(super) fn handle_standby_opened(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        binding: Digest,
+    ) {
+        for group in self.groups.values_mut() {
+            let mut standbys = group.standbys.iter_mut();
+            if let Some((&member, standby)) = standbys.find(|(_, known)| known.link == Some(link)) {
+                standby.binding = Some(binding);
+                return group.send_join(context, (link, binding), member);
+            }
+        }
+    }
+
     pub(super) fn handle_standby_closed(&mut self, context: &mut Context, link: LinkId) {
         self.join_timers.cancel(&link);
         if let Some((_, standby)) = self.find_standby(link) {
@@ -177,7 +192,6 @@ impl Links {
                 group.next_standby_update = times.min();
             } else if let Some(link) = dial_hub(context, member) {
                 standby.link = Some(link);
-                group.send_join(context, link, member);
                 self.join_timers.set(link, now + JOIN_TIMEOUT);
             }
         }

@@ -2,7 +2,7 @@
 
 use zoweave_protocol::ticket::EncryptedTicket;
 use zoweave_protocol::wire::{EarlyFrame, SessionFrame, TunnelFrame};
-use zoweave_protocol::{HubId, Invitation, Ticket};
+use zoweave_protocol::{Digest, HubId, Invitation, Ticket};
 use zoweave_runtime::{LinkId, Table};
 
 use super::GroupLinks;
@@ -48,20 +48,22 @@ impl GroupLinks {
     }
 
     /// Only the home hub gets the invitation.
-    pub(super) fn send_join(&self, context: &mut Context, link: LinkId, member: HubId) {
-        let (process_id, capabilities) = (context.process_id, context.config.capabilities);
-        if member == self.invitation.hub {
-            let invitation = self.invitation.clone();
-            context.io.send_early(
-                link,
-                EarlyFrame::new(SessionFrame::Join { invitation, process_id, capabilities }),
-            );
+    pub(super) fn send_join(
+        &self,
+        context: &mut Context,
+        (link, binding): (LinkId, Digest),
+        member: HubId,
+    ) {
+        let process = context.process_key.sign_binding(binding);
+        let capabilities = context.config.capabilities;
+        let frame = if member == self.invitation.hub {
+            SessionFrame::Join { invitation: self.invitation.clone(), process, capabilities }
         } else if let Some(ticket) = self.find_ticket(member).cloned() {
-            context.io.send_early(
-                link,
-                EarlyFrame::new(SessionFrame::JoinWithTicket { ticket, process_id, capabilities }),
-            );
-        }
+            SessionFrame::JoinWithTicket { ticket, process, capabilities }
+        } else {
+            return;
+        };
+        context.io.send_early(link, EarlyFrame::new(frame));
     }
 }
 

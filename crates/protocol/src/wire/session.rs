@@ -25,7 +25,7 @@ pub enum SessionFrame {
     /// A node's first frame on each link to a home hub.
     Join {
         invitation: Invitation,
-        process_id: ProcessId,
+        process: ProcessProof,
         capabilities: Capabilities,
     },
     /// Hub to node: the invitation is accepted.
@@ -89,7 +89,7 @@ pub enum SessionFrame {
     /// Takes the place of `Join` at the other members of the group.
     JoinWithTicket {
         ticket: Ticket,
-        process_id: ProcessId,
+        process: ProcessProof,
         capabilities: Capabilities,
     },
     /// A node process has not answered a delivery. The primary sends this to the other members, they
@@ -100,6 +100,44 @@ pub enum SessionFrame {
     },
     /// Hub to node: the rollback counters that have changed. The node returns all after each join.
     Counters(Vec<(HubId, super::view::RollbackCounter)>),
+}
+
+/// The key that a node process draws at its start. It is never stored.
+pub struct ProcessKey(SigningKey);
+
+impl ProcessKey {
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(SigningKey::from_seed(seed))
+    }
+
+    pub fn compute_process_id(&self) -> ProcessId {
+        derive_process_id(self.0.public_key())
+    }
+
+    pub fn sign_binding(&self, link_binding: Digest) -> ProcessProof {
+        let signature = self.0.sign(Domain::Process, &link_binding);
+        ProcessProof { process_key: self.0.public_key(), signature }
+    }
+}
+
+/// Shows which node process has dialed a link. It is valid on that link only.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessProof {
+    process_key: PublicKey,
+    signature: Signature,
+}
+
+impl ProcessProof {
+    /// Returns the id of the process, if it has signed `link_binding`.
+    pub fn verify(&self, link_binding: Digest) -> Option<ProcessId> {
+        (self.process_key.verify(Domain::Process, &link_binding, &self.signature))
+            .then(|| derive_process_id(self.process_key))
+    }
+}
+
+fn derive_process_id(process_key: PublicKey) -> ProcessId {
+    let digest = Digest::hash_bytes(&process_key.0);
+    ProcessId(*digest.0.first_chunk().expect("a digest is longer than a process id"))
 }
 
 /// The logins that need a grant. The hub serves each kind from a queue of its own.

@@ -2,6 +2,7 @@
 
 use zoweave_protocol::wire::LookupFrame;
 use zoweave_protocol::wire::lookup::{Answer, Query, QueryMode, Submission, SubmissionResult};
+use zoweave_protocol::wire::session::{ProcessKey, ProcessProof};
 use zoweave_protocol::{AgentId, Digest, Frame, KeyEvent, PublicKey};
 use zoweave_runtime::LinkId;
 
@@ -42,6 +43,13 @@ impl Simulation {
             None,
         );
         link
+    }
+
+    /// Runs until `link` has opened, and returns the proof of a process that is the same in each call.
+    pub fn prove_process(&mut self, link: LinkId) -> ProcessProof {
+        self.wait_until(|simulation| simulation.get_link(link).binding.is_some());
+        let binding = self.get_link(link).binding.expect("the link has opened");
+        ProcessKey::from_seed([0; 32]).sign_binding(binding)
     }
 
     pub fn close_link(&mut self, link: LinkId) {

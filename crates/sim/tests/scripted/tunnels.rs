@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use zoweave_protocol::federation::FederationChange;
+use zoweave_protocol::wire::session::ProcessProof;
 use zoweave_protocol::wire::{SessionFrame, TunnelFrame};
-use zoweave_protocol::{Frame, HubId, InvitationId, ProcessId, Ticket};
+use zoweave_protocol::{Frame, HubId, InvitationId, Ticket};
 use zoweave_sim::{Agent, Host, Observation, Options, PathFault, Simulation, StopKind};
 
 use crate::federation_changes::publish_change;
@@ -242,13 +243,10 @@ fn removal_of_a_hub_ends_the_tunnels_and_links_of_its_tickets() {
     let target = *cosigners.iter().find(|hub| **hub != ticket.member).unwrap();
     let tunnel = request_tunnel(simulation, 0, target, Some(ticket.clone())).unwrap();
     let link = simulation.connect(0, None);
+    let process = simulation.prove_process(link);
     simulation.send_frame(
         link,
-        SessionFrame::JoinWithTicket {
-            ticket,
-            process_id: ProcessId::MIN,
-            capabilities: Default::default(),
-        },
+        SessionFrame::JoinWithTicket { ticket, process, capabilities: Default::default() },
     );
     simulation.wait_for_frame(link, |frame| (*frame == SessionFrame::Joined.into()).then_some(()));
 
@@ -294,12 +292,13 @@ fn ticket_joins_a_member_apart_from_its_own_invitations_until_the_revocation() {
     let simulation = &mut fixture.simulation;
     simulation.hub_config_mut(member).session_limits.links = 8.try_into().unwrap();
     simulation.restart_host(Host::Hub(member), StopKind::Graceful);
-    let (invitation, process_id) = (simulation.create_invitation(member), ProcessId::MIN);
+    let invitation = simulation.create_invitation(member);
     let ticket = Ticket::new(simulation.hub_key(0), invitation.id, simulation.hub_id(member));
-    let mut join_until_rejected = |frame: SessionFrame| {
+    let mut join_until_rejected = |build_join: &dyn Fn(ProcessProof) -> SessionFrame| {
         Vec::from_iter(std::iter::from_fn(|| {
             let link = simulation.connect(member, None);
-            simulation.send_frame(link, frame.clone());
+            let process = simulation.prove_process(link);
+            simulation.send_frame(link, build_join(process));
             simulation.wait_for_frame(link, |frame| match frame {
                 Frame::Session(SessionFrame::Joined) => Some(Some(link)),
                 Frame::Error(_) => Some(None),
@@ -308,14 +307,14 @@ fn ticket_joins_a_member_apart_from_its_own_invitations_until_the_revocation() {
         }))
     };
     let id = invitation.id;
-    let guest_links = join_until_rejected(SessionFrame::JoinWithTicket {
-        ticket,
-        process_id,
+    let guest_links = join_until_rejected(&|process| SessionFrame::JoinWithTicket {
+        ticket: ticket.clone(),
+        process,
         capabilities: Default::default(),
     });
-    let own_links = join_until_rejected(SessionFrame::Join {
-        invitation,
-        process_id,
+    let own_links = join_until_rejected(&|process| SessionFrame::Join {
+        invitation: invitation.clone(),
+        process,
         capabilities: Default::default(),
     });
     assert!(

@@ -97,3 +97,18 @@ fn revocation_survives_the_loss_of_the_hubs_whole_directory() {
     assert!(join_hub(&mut simulation, revoked).unwrap_err().contains("is revoked"));
     join_hub(&mut simulation, valid).unwrap();
 }
+
+#[test]
+fn join_with_the_process_proof_of_another_link_is_refused() {
+    let mut simulation = Simulation::start(Options::default());
+    let [other_link, link] = [0, 0].map(|hub| simulation.connect(hub, None));
+    let (invitation, process) =
+        (simulation.create_invitation(0), simulation.prove_process(other_link));
+    let capabilities = Default::default();
+    simulation.send_frame(link, SessionFrame::Join { invitation, process, capabilities });
+    let message = simulation.wait_for_frame(link, |frame| match frame {
+        Frame::Error(error) => Some(error.to_string()),
+        _ => None,
+    });
+    assert!(message.contains("channel binding"), "{message}");
+}

@@ -16,8 +16,8 @@ use zoweave_protocol::wire::relay::Transfer;
 use zoweave_protocol::wire::{BroadcastFrame, RelayFrame, SessionFrame};
 use zoweave_protocol::{
     Credentials, Digest, Envelope, EnvelopeHeader, EnvelopeKind, Evidence, Frame, HubId,
-    Invitation, KeyEvent, KeyState, MessageId, Notice, ProcessId, RotationReason, RotationSecret,
-    SigningKey, Statement, codec,
+    Invitation, KeyEvent, KeyState, MessageId, Notice, RotationReason, RotationSecret, SigningKey,
+    Statement, codec,
 };
 use zoweave_runtime::LinkId;
 use zoweave_sim::{Agent, FrameAction, Host, Options, Simulation, StopKind};
@@ -238,13 +238,10 @@ pub fn connect_as_hub(simulation: &mut Simulation, own_hub: usize, hub: usize) -
 /// Acts as a node of Alice's hub. Returns the link, or the hub's reason for closing it.
 pub fn join_hub(simulation: &mut Simulation, invitation: Invitation) -> Result<LinkId, String> {
     let link = simulation.connect(ALICE_HUB, None);
+    let process = simulation.prove_process(link);
     simulation.send_frame(
         link,
-        SessionFrame::Join {
-            invitation,
-            process_id: ProcessId::MIN,
-            capabilities: Default::default(),
-        },
+        SessionFrame::Join { invitation, process, capabilities: Default::default() },
     );
     simulation.wait_for_frame(link, |frame| match frame {
         Frame::Session(SessionFrame::Joined) => Some(Ok(link)),
