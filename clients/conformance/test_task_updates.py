@@ -109,6 +109,10 @@ def test_resumed_task_survives_a_lost_connection(
         alice.run_command("resume")
         task.send_update("2", "working")
         wait_until(lambda: requester.get_details()["entry_count"] == 3)
+        # Longer than a lease. The restart also makes the node forget the open read.
+        time.sleep(17)
+        alice_node.kill()
+        alice_node.start()
         task.send_update("3", "working")
         faults.is_down = False
         alice.wait_for_records("update", 4)

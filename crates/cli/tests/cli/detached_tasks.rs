@@ -10,15 +10,29 @@ use crate::support::{TestFederation, run_with_timeout};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn detaching_handler_acknowledges_no_skipped_answer() {
-    assert_stale_answer_fails(true).await;
+    assert_stale_answer_fails(Reader::Handler).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn detached_handle_acknowledges_no_skipped_answer() {
-    assert_stale_answer_fails(false).await;
+    assert_stale_answer_fails(Reader::DetachedHandle).await;
 }
 
-async fn assert_stale_answer_fails(reads_in_handler: bool) {
+#[tokio::test(flavor = "multi_thread")]
+async fn unread_handle_acknowledges_no_stale_answer() {
+    assert_stale_answer_fails(Reader::Nobody).await;
+}
+
+/// What reads the input of the second attempt.
+#[derive(Clone, Copy, PartialEq)]
+enum Reader {
+    Handler,
+    DetachedHandle,
+    Nobody,
+}
+
+async fn assert_stale_answer_fails(reader: Reader) {
+    let reads_in_handler = reader == Reader::Handler;
     let (_federation, alice, bob) = TestFederation::start_with_agents(2).await;
     let request = OpenTaskRequest::new(bob.address().clone(), "job");
     let opened = run_with_timeout(alice.submit_task(request)).await.unwrap();
@@ -63,6 +77,22 @@ async fn assert_stale_answer_fails(reads_in_handler: bool) {
     }
 
     let handle = run_with_timeout(handles.recv()).await.unwrap();
+    if reader == Reader::Nobody {
+        // It follows both answers in their stream, so they have arrived once it is delivered.
+        let request = OpenTaskRequest::new(bob.address().clone(), "later request");
+        let later = alice.submit_task(request).await.unwrap();
+        run_with_timeout(alice.wait_for_outcome(later.message.id)).await.unwrap();
+        handle.send_update(Some(TaskState::Completed), "result".into()).await.unwrap();
+        run_with_timeout(task.wait_for_result()).await.unwrap();
+        for id in answer_ids {
+            let outcome = run_with_timeout(alice.wait_for_outcome(id)).await;
+            assert!(
+                matches!(&outcome, Err(zoweave_client::Error::Failed(failure)) if !failure.may_have_been_processed),
+                "the unread answer ended as {outcome:?}"
+            );
+        }
+        return;
+    }
     if !reads_in_handler {
         let answer = run_with_timeout(handle.receive_update()).await.unwrap().unwrap();
         assert_eq!(answer.id, answer_ids[1]);
