@@ -10,9 +10,9 @@ A model that wrote neither tested [transcripts](task-transcript.md) and [superse
 | [58.2](bugs/58.2-reported-attempt-is-ignored.md) Two attempts under one consumer name are concatenated | Fixed |
 | [58.3](bugs/58.3-command-exits-at-restart.md) `task open --wait` exits when the worker restarts | Fixed |
 | [58.4](bugs/58.4-deleted-dead-letters-keep-space.md) Deleted unverified dead letters block later mail | Fixed |
-| [58.5](bugs/58.5-unread-tasks-block-the-read-one.md) Unread tasks block the task that is being read | Open |
+| [58.5](bugs/58.5-unread-tasks-block-the-read-one.md) Unread tasks block the task that is being read | Partly fixed |
 | [58.6](bugs/58.6-invalid-index-fails-other-tasks.md) One invalid index fails the reads of all tasks | Fixed |
-| [58.7](bugs/58.7-retired-worker-loses-output.md) A worker's retirement loses its unread output | Partly fixed |
+| [58.7](bugs/58.7-retired-worker-loses-output.md) A worker's retirement loses its unread output | Fixed |
 | [58.8](bugs/58.8-emergency-rotation-discards-lost-mail.md) A restore and an emergency rotation discard mail without a dead letter | Open |
 
 58.3, 58.5 and 58.7 affect programs of 0.3, by its code; they were not run against it.

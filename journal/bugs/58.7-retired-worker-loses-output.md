@@ -1,6 +1,6 @@
 # 58.7 A worker's retirement loses its unread output
 
-State: partly fixed
+State: fixed
 
 ## Found by
 
@@ -16,14 +16,12 @@ A retirement revokes the key, so each unread entry waited for a new copy. The ch
 
 ## Fix
 
-The read reports the gap at once.
+A retirement first waits until the requesters have read the output of the agent's finished tasks. If `wait_ms` ends before that, it is refused and changes nothing.
+With `discard_output` it does not wait, and the read reports the gap at once. So it does for a task that finishes while the retirement is being signed.
+
+The retirement could instead vouch for the output. That needs a digest of all unread updates in a key event, and a proof for each, which the agent can no longer send.
 
 ## Tests
 
-In `tests/regressions/test_libraries.py`: `test_reader_awaits_no_copy_of_a_retired_worker`. `test_output_of_a_retired_worker_stays_readable` is expected to fail.
-
-## Remaining
-
-If a worker's agent retires after it has completed a task, the updates that the requester has not read yet are reported as lost. The result stays readable.
-
-A running library of 0.3 had claimed them before the retirement. Offering them now would accept a revoked key, unless the retirement endorsed them or waited for their outcomes.
+In `tests/regressions/test_libraries.py`: `test_retirement_waits_until_the_output_is_read`, which replaces a test that read only after the retirement,
+`test_retirement_is_refused_while_the_output_stays_unread` and `test_reader_awaits_no_copy_of_a_retired_worker`.

@@ -21,7 +21,6 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [42.4](42.4-shared-clock-correction-expires-request.md) The correction of a host's slow clock expires a live request
 - [55.1](55.1-joined-group-counts-as-restored.md) A new group counts as restored if its cosigners ever were
 - [57.3](57.3-cosigners-restore-fails-crashed-nodes-mail.md) The restore of four cosigners fails the waiting mail of a node that only crashed
-- [58.5](58.5-unread-tasks-block-the-read-one.md) Unread tasks block the task that is being read
 - [59.3](59.3-restart-repeats-recovery.md) A restart repeats the recovery of an agent that awaits a bound on its lost rotations
 
 ## Partly fixed
@@ -78,7 +77,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [35.7](35.7-library-cannot-cancel-listed-message.md) A library cannot cancel a message that it lists as pending
 - [47.1](47.1-refused-stream-saturates-link.md) A refused stream saturates a slow link
 - [57.2](57.2-first-message-sealed-for-revoked-key.md) A first message to a popular agent is sealed for a revoked key
-- [58.7](58.7-retired-worker-loses-output.md) A worker's retirement loses its unread output
+- [58.5](58.5-unread-tasks-block-the-read-one.md) Unread tasks block the task that is being read
 
 ## Fixed
 
@@ -366,6 +365,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [58.3](58.3-command-exits-at-restart.md) `task open --wait` exits when the worker restarts
 - [58.4](58.4-deleted-dead-letters-keep-space.md) Deleted unverified dead letters block their sender's later mail
 - [58.6](58.6-invalid-index-fails-other-tasks.md) One invalid index fails the reads of all tasks
+- [58.7](58.7-retired-worker-loses-output.md) A worker's retirement loses its unread output
 - [58.8](58.8-emergency-rotation-discards-lost-mail.md) A restore and an emergency rotation discard mail without a dead letter
 - [59.1](59.1-finished-message-waits-behind-gap.md) A restored inbox counts a finished message that it never offers
 - [59.2](59.2-pre-vote-restarts-before-far-reply.md) A group with a round trip of over 1 s starts no view after a cold start

@@ -4,6 +4,7 @@ import asyncio
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 from pathlib import Path
 
@@ -98,27 +99,28 @@ def test_handle_is_readable_after_the_node_has_deleted_its_task(node):
         node.start()
 
 
-@pytest.mark.known_bug("58.5")
-def test_tasks_can_be_read_one_at_a_time(cluster, node):
+@pytest.mark.parametrize(("worker_count", "task_count"), [(1, 12), (1, 20), (10, 1)])
+def test_tasks_can_be_read_one_at_a_time(cluster, node, worker_count, task_count):
     peer = cluster.start_node("peer", cluster.hubs[1])
     Volume(node, 300)
-    worker = peer.start_driver("bob")
-    worker.start_server(concurrency=12)
+    workers = [peer.start_driver(f"bob-{index}") for index in range(worker_count)]
+    for worker in workers:
+        worker.start_server(concurrency=task_count)
     update_counts = []
 
     async def read_tasks():
         async with zoweave.AsyncClient(*get_credentials(node)) as client:
             agent = await client.open_agent("alice")
-            for task in [await agent.open_task(worker.address, "flood") for _ in range(12)]:
+            addresses = [worker.address for worker in workers] * task_count
+            for task in [await agent.open_task(address, "flood") for address in addresses]:
                 update_counts.append(sum([1 async for _ in task]))
 
     with suppress(TimeoutError):
         asyncio.run(asyncio.wait_for(read_tasks(), 60))
-    assert_promise(update_counts == [42] * 12, update_counts)
+    assert_promise(update_counts == [42] * worker_count * task_count, update_counts)
 
 
-def read_task_of_retired_worker(node):
-    """Return the first page after the retirement, or None if the read still waits after 20 s."""
+def complete_unread_task(node):
     peer = node.cluster.start_node("peer", node.cluster.hubs[1])
     address = peer.create_agent("bob")["address"]
     node.create_agent("alice")
@@ -127,8 +129,13 @@ def read_task_of_retired_worker(node):
     peer.update_task("bob", task, "output")
     peer.update_task("bob", task, "done", state="completed")
     assert node.get_task("alice", task, 30_000)["state"] == "completed"
+    return peer, task
+
+
+def test_reader_awaits_no_copy_of_a_retired_worker(node):
+    peer, task = complete_unread_task(node)
     request = {"types": ["pin_advanced"], "cursor": node.call_api("/v1/events", {})["cursor"]}
-    peer.run_command("agent", "retire", "bob", "--yes")
+    peer.run_command("agent", "retire", "bob", "--yes", "--discard-output")
     tip = peer.get_agent("bob")["tip"]
 
     def list_pinned_tips():
@@ -136,15 +143,27 @@ def read_task_of_retired_worker(node):
 
     wait_until(lambda: tip in list_pinned_tips(), "the requester's node knows of the retirement")
     page = node.call_api(f"/v1/agents/alice/tasks/{task['id']}/transcript?wait_ms=20000")
-    return page if "end" in page else None
+    assert_promise("end" in page and page.get("lost_count", 0) + len(page["entries"]) == 2, page)
 
 
-def test_reader_awaits_no_copy_of_a_retired_worker(node):
-    page = read_task_of_retired_worker(node)
-    assert_promise(page and page.get("lost_count", 0) + len(page["entries"]) == 2, page)
+def test_retirement_waits_until_the_output_is_read(node):
+    peer, task = complete_unread_task(node)
+    with ThreadPoolExecutor() as executor:
+        retirement = executor.submit(peer.run_command, "agent", "retire", "bob", "--yes")
+        wait([retirement], timeout=5)
+        page = node.call_api(f"/v1/agents/alice/tasks/{task['id']}/transcript?wait_ms=20000")
+        assert_promise(len(page["entries"]) == 2 and not page.get("lost_count"), page)
+        cursor = {"agent": "alice", "task": task["id"], "index": 1}
+        node.call_api("/v1/transcripts/acknowledge", {"items": [cursor]})
+        retirement.result()
+    assert peer.get_agent("bob")["state"] == "retired"
 
 
-@pytest.mark.known_bug("58.7")
-def test_output_of_a_retired_worker_stays_readable(node):
-    page = read_task_of_retired_worker(node)
-    assert_promise(page and len(page["entries"]) == 2, page)
+def test_retirement_is_refused_while_the_output_stays_unread(node):
+    peer, task = complete_unread_task(node)
+    with (
+        zoweave.Client(*get_credentials(peer)) as client,
+        pytest.raises(zoweave.ApiError, match=f"{task['id']}.*discard_output"),
+    ):
+        client.call_api("POST", "/v1/agents/bob/retirements?wait_ms=500", {})
+    assert peer.get_agent("bob")["state"] == "attached"

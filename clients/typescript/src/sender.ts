@@ -93,18 +93,16 @@ export class Sender {
     return task;
   }
 
-  /** Returns the id of the update's message. */
   async submitTaskUpdate(
     taskId: string,
     request: object,
     options: SubmitOptions,
     retryTimeoutMs: number,
-  ): Promise<string> {
+  ): Promise<TaskChangeJson> {
     const wrapRequest = (encoded: string) =>
       `{"task_update":{"task":"${taskId}","request":${encoded}}}`;
     const submission = { request, wrapRequest, target: taskId, retryTimeoutMs };
-    const { message } = (await this.#batcher.submitItem(submission, options)) as TaskChangeJson;
-    return message.id;
+    return (await this.#batcher.submitItem(submission, options)) as TaskChangeJson;
   }
 
   takeOverTask(taskId: string, requestSendId?: string): Promise<TaskJson> {

@@ -11,6 +11,7 @@ import {
   type Message,
   type SendOptions,
   type SubmitOptions,
+  type TaskChangeJson,
   type TaskJson,
   type TaskState,
 } from "./types.js";
@@ -167,20 +168,20 @@ export class Task {
     await this.submitUpdate({ state: "failed", reason });
   }
 
-  /** @internal Returns the id of the update's message. */
+  /** @internal */
   async submitUpdate(
     request: { state?: TaskState; payload?: object; reason?: string; reply_to?: string },
     options: SubmitOptions = {},
-  ): Promise<string> {
+  ): Promise<TaskChangeJson> {
     const [{ attempt, request_send_id }, readRange] = [this.#cursor, this.#readRange];
     if (readRange) this.#readRange = { start: readRange.end, end: readRange.end };
     if (isTerminal(request.state)) this.#finalState = request.state;
     const update = { ...request, attempt, request_send_id, read_range: readRange };
     try {
       const timeoutMs = this.#retryDeadline - performance.now();
-      const id = await this.#sender.submitTaskUpdate(this.id, update, options, timeoutMs);
+      const change = await this.#sender.submitTaskUpdate(this.id, update, options, timeoutMs);
       this.#recordState(request.state);
-      return id;
+      return change;
     } catch (error) {
       if (readRange && this.#readRange) this.#readRange.start = readRange.start;
       const cause = unwrapError(error);

@@ -198,6 +198,7 @@ export interface TaskJson {
 }
 
 export interface TaskChangeJson {
+  is_peer_behind?: boolean;
   task: TaskJson;
   message: OutcomeJson;
 }

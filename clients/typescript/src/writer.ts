@@ -2,10 +2,14 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 
+import type { TaskChangeJson } from "./types.js";
+
 /** Chunks are merged up to this length, and split at it. A write waits while this much is unsent. */
 const MAX_MERGED_LENGTH = 1 << 20;
 /** The length of the updates that the peer may have left unread. Each counts as at least the minimum. */
 const WINDOW_LENGTH = 16 << 20;
+/** The window while the peer has left much of all its tasks unread. */
+const SMALL_WINDOW_LENGTH = 64 << 10;
 const MIN_UPDATE_LENGTH = 4096;
 /** Updates are this many times as far apart as the node takes for one, so a busy node gets fewer. */
 const INTERVAL_FACTOR = 4;
@@ -27,12 +31,13 @@ export class ChunkWriter {
   /** The updates that may be unread. */
   readonly #unread: { id: string; length: number }[] = [];
   #unreadLength = 0;
+  #windowLength = WINDOW_LENGTH;
   /** The waiting calls for which the earlier batches are sent at once. */
   #urgentCount = 0;
   #stopWaiting?: () => void;
 
   constructor(
-    private readonly submitChunk: (payload: unknown) => Promise<string>,
+    private readonly submitChunk: (payload: unknown) => Promise<TaskChangeJson>,
     private readonly waitForOutcome: (id: string) => Promise<unknown>,
     private readonly activeWriters: Set<ChunkWriter>,
   ) {}
@@ -127,19 +132,20 @@ export class ChunkWriter {
     const [{ chunks }, startTime] = [batch, performance.now()];
     const payload =
       typeof chunks[0] === "string" ? chunks.join("") : Buffer.concat(chunks as Uint8Array[]);
-    const id = await this.submitChunk(payload);
+    const change = await this.submitChunk(payload);
+    this.#windowLength = change.is_peer_behind ? SMALL_WINDOW_LENGTH : WINDOW_LENGTH;
     const intervalMs = Math.min(INTERVAL_FACTOR * (performance.now() - startTime), MAX_INTERVAL_MS);
     this.#nextSendTime = startTime + intervalMs;
     this.#unsentLength -= batch.length;
     const length = Math.max(batch.length, MIN_UPDATE_LENGTH);
-    this.#unread.push({ id, length });
+    this.#unread.push({ id: change.message.id, length });
     this.#unreadLength += length;
   }
 
   async #waitUntilDue(): Promise<void> {
     let awaitedId;
     // An update stays pending until it is read. The awaited one frees half of the window.
-    const maxLength = this.#unreadLength > WINDOW_LENGTH ? WINDOW_LENGTH / 2 : Infinity;
+    const maxLength = this.#unreadLength > this.#windowLength ? this.#windowLength / 2 : Infinity;
     while (this.#unreadLength > maxLength) {
       const { id, length } = this.#unread.shift()!;
       [awaitedId, this.#unreadLength] = [id, this.#unreadLength - length];

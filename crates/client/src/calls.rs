@@ -88,7 +88,7 @@ impl Client {
         self.post_and_wait("/v1/batch/moves", request, wait).await.map(unpack_results)
     }
 
-    /// Ends the agents' key logs. This cannot be undone.
+    /// Ends the agents' key logs, once the output of their finished tasks is read. This cannot be undone.
     pub async fn retire_agents(
         &self,
         names: &[Name],
@@ -97,6 +97,17 @@ impl Client {
         self.post_and_wait("/v1/batch/retirements", &Batch { items: names.to_vec() }, wait)
             .await
             .map(unpack_results)
+    }
+
+    /// As [`Self::retire_agents`], without waiting for the tasks' requesters.
+    pub async fn retire_agents_now(
+        &self,
+        names: &[Name],
+        wait: Duration,
+    ) -> Result<BatchResults<AgentInfo>> {
+        let wait_ms = to_milliseconds(wait);
+        let path = format!("/v1/batch/retirements?discard_output=true&wait_ms={wait_ms}");
+        self.post(&path, &Batch { items: names.to_vec() }, wait_ms).await.map(unpack_results)
     }
 }
 

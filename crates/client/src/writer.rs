@@ -14,6 +14,8 @@ use crate::{Error, Result, Task, lock_mutex};
 const MAX_MERGED_BYTES: usize = 1 << 20;
 /// The size of the updates that the peer may have left unread. Each counts as at least the minimum.
 const WINDOW_BYTES: usize = 16 << 20;
+/// The window while the peer has left much of all its tasks unread.
+const SMALL_WINDOW_BYTES: usize = 64 << 10;
 const MIN_UPDATE_BYTES: usize = 4096;
 /// Updates are this many times as far apart as the node takes for one, so a busy node gets fewer.
 const INTERVAL_FACTOR: u32 = 4;
@@ -37,6 +39,7 @@ struct State {
     /// The ids and sizes of the updates that may be unread.
     unread: VecDeque<(MessageId, usize)>,
     unread_bytes: usize,
+    is_peer_behind: bool,
 }
 
 enum Item {
@@ -137,6 +140,7 @@ impl ChunkWriter {
                 Some(start_time + (INTERVAL_FACTOR * start_time.elapsed()).min(MAX_INTERVAL));
             match result {
                 Ok(change) => {
+                    state.is_peer_behind = change.is_peer_behind;
                     state.unread.push_back((change.message.id, size_bytes.max(MIN_UPDATE_BYTES)));
                     state.unread_bytes += size_bytes.max(MIN_UPDATE_BYTES);
                 }
@@ -159,10 +163,11 @@ impl ChunkWriter {
             }
         }
         state.is_sending = !state.queue.is_empty();
+        let window_bytes = if state.is_peer_behind { SMALL_WINDOW_BYTES } else { WINDOW_BYTES };
         let (mut awaited_id, is_window_full) =
-            (None, state.is_sending && state.unread_bytes > WINDOW_BYTES);
+            (None, state.is_sending && state.unread_bytes > window_bytes);
         while is_window_full
-            && state.unread_bytes > WINDOW_BYTES / 2
+            && state.unread_bytes > window_bytes / 2
             && let Some((id, size_bytes)) = state.unread.pop_front()
         {
             (awaited_id, state.unread_bytes) = (Some(id), state.unread_bytes - size_bytes);

@@ -207,6 +207,8 @@ pub enum TasksCommand {
     PollTranscripts(TranscriptPoll),
     /// [`Reply::EntriesAcknowledged`], with each task's acknowledged index once that is durable.
     AcknowledgeEntries(Vec<TranscriptCursor>),
+    /// [`Reply::TaskPage`], with one task that any of these agents has finished, and whose output is unread.
+    FindUnread(Vec<Name>),
     /// [`Reply::TaskPage`].
     List(ListQuery),
 }

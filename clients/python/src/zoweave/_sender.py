@@ -84,10 +84,9 @@ class Sender:
 
     async def submit_task_update(
         self, task_id: str, request: JsonObject, options: SubmitOptions, retry_timeout: float
-    ) -> str:
+    ) -> JsonObject:
         template = b'{"task_update":{"task":"%b","request":%%b}}' % task_id.encode()
-        change = await self._batcher.submit_item(template, task_id, request, options, retry_timeout)
-        return str(change["message"]["id"])
+        return await self._batcher.submit_item(template, task_id, request, options, retry_timeout)
 
     async def take_over_task(self, task_id: str, request_send_id: str | None) -> JsonObject:
         path = f"/v1/agents/{self.agent}/tasks/{quote(task_id, safe='')}/owner"

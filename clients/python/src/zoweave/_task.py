@@ -241,8 +241,7 @@ class AsyncTask:
             return TaskError(self.id, "failed", reason="restored")
         return error
 
-    async def _submit_update(self, request: JsonObject, headers: Mapping[str, str]) -> str:
-        """Returns the id of the update's message."""
+    async def _submit_update(self, request: JsonObject, headers: Mapping[str, str]) -> JsonObject:
         request["request_send_id"] = self.request_send_id
         request["attempt"] = self._cursor.get("attempt")
         if read_range := self._read_range:
@@ -251,7 +250,7 @@ class AsyncTask:
         if request["state"] in TERMINAL_STATES:
             self._final_state = request["state"]
         try:
-            message_id = await self._sender.submit_task_update(
+            change = await self._sender.submit_task_update(
                 self.id, request, {"headers": headers}, self._retry_deadline - time.monotonic()
             )
         except BaseException as error:
@@ -261,7 +260,7 @@ class AsyncTask:
             self._has_ended |= isinstance(cause, ApiError) and cause.code == "task_ended"
             raise
         self._record_state(request["state"])
-        return message_id
+        return change
 
     def _record_state(self, state: TaskState | None) -> None:
         if state in TERMINAL_STATES:

@@ -9,12 +9,15 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from ._errors import ClosedError
+from ._types import JsonObject
 
 # The length up to which chunks are merged, and at which they are split.
 # A write waits while this much is unsent.
 _MAX_MERGED_LENGTH = 1 << 20
 # The length of the updates that the peer may have left unread. Each counts as at least the minimum.
 _WINDOW_LENGTH = 16 << 20
+# The window while the peer has left much of all its tasks unread.
+_SMALL_WINDOW_LENGTH = 64 << 10
 _MIN_UPDATE_LENGTH = 4096
 # Updates are this many times as far apart as the node takes for one, so a busy node gets fewer.
 _INTERVAL_FACTOR = 4
@@ -32,7 +35,7 @@ class _Batch:
 class ChunkWriter:
     def __init__(
         self,
-        submit_chunk: Callable[[object], Awaitable[str]],
+        submit_chunk: Callable[[object], Awaitable[JsonObject]],
         wait_for_outcome: Callable[[str], Awaitable[object]],
         active_writers: "set[ChunkWriter]",
     ) -> None:
@@ -48,6 +51,7 @@ class ChunkWriter:
         # The ids and lengths of the updates that may be unread.
         self._unread: deque[tuple[str, int]] = deque()
         self._unread_length = 0
+        self._window_length = _WINDOW_LENGTH
         # The waiting calls for which the earlier batches are sent at once.
         self._urgent_count = 0
         self._interruption: asyncio.Timeout | None = None
@@ -139,19 +143,21 @@ class ChunkWriter:
                     self._interruption = None
         self._queue.popleft()
         start_time = time.monotonic()
-        message_id = await self._submit_chunk(batch.empty.join(batch.chunks))
+        change = await self._submit_chunk(batch.empty.join(batch.chunks))
+        is_peer_behind = change.get("is_peer_behind")
+        self._window_length = _SMALL_WINDOW_LENGTH if is_peer_behind else _WINDOW_LENGTH
         interval = min(_INTERVAL_FACTOR * (time.monotonic() - start_time), _MAX_INTERVAL)
         self._next_send_time = start_time + interval
         self._unsent_length -= batch.length
-        self._unread.append((message_id, max(batch.length, _MIN_UPDATE_LENGTH)))
+        self._unread.append((change["message"]["id"], max(batch.length, _MIN_UPDATE_LENGTH)))
         self._unread_length += self._unread[-1][1]
 
     async def _wait_until_due(self) -> None:
         if len(self._queue) == 1 and (delay := self._next_send_time - time.monotonic()) > 0:
             await asyncio.sleep(delay)
-        if self._unread_length > _WINDOW_LENGTH:
+        if self._unread_length > self._window_length:
             # An update stays pending until it is read. This one frees half of the window.
-            while self._unread_length > _WINDOW_LENGTH // 2:
+            while self._unread_length > self._window_length // 2:
                 message_id, length = self._unread.popleft()
                 self._unread_length -= length
             await self._wait_for_outcome(message_id)

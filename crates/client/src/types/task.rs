@@ -113,6 +113,10 @@ pub struct TaskChange {
     /// The call repeated an earlier update, so the question in its `reply_to` still has no answer.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_question_unanswered: bool,
+    /// Over 24 MiB of this node's messages are pending for the peer. A writer should then leave
+    /// at most 64 KiB or one update of this task unread, so that the peer can read its tasks in any order.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_peer_behind: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -29,7 +29,13 @@ pub(super) struct Query<T>(pub T);
 #[into_params(parameter_in = Query)]
 pub(super) struct Wait {
     /// How long to wait for the final state. The response has the state at that time.
-    wait_ms: Option<u64>,
+    pub wait_ms: Option<u64>,
+}
+
+impl From<&Self> for Wait {
+    fn from(wait: &Self) -> Self {
+        Self { wait_ms: wait.wait_ms }
+    }
 }
 
 #[derive(IntoParams)]

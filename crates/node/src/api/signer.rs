@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
+use serde::de::DeserializeOwned;
 use utoipa::IntoParams;
 use zoweave_client::types::{AgentInfo, ApiError, BatchResults, ROTATION_SECRET_HEADER};
 use zoweave_protocol::RotationSecret;
@@ -22,10 +23,11 @@ const DEFAULT_WAIT: Duration = Duration::from_secs(30);
 pub(super) type AgentResults = Result<BatchResults<AgentInfo>, ApiError>;
 
 /// Only a token for the whole node yields one.
-pub(super) struct Signer {
-    caller: Caller,
+pub(super) struct Signer<Q = Wait> {
+    pub caller: Caller,
+    pub query: Q,
     secrets: SecretHeader,
-    wait: Duration,
+    pub wait: Duration,
 }
 
 #[derive(IntoParams)]
@@ -37,7 +39,10 @@ pub(super) struct SecretHeader(
     Vec<RotationSecret>,
 );
 
-impl FromRequestParts<Arc<ApiState>> for Signer {
+impl<Q: DeserializeOwned + Send> FromRequestParts<Arc<ApiState>> for Signer<Q>
+where
+    Wait: for<'a> From<&'a Q>,
+{
     type Rejection = HttpError;
 
     async fn from_request_parts(
@@ -46,7 +51,8 @@ impl FromRequestParts<Arc<ApiState>> for Signer {
     ) -> Result<Self, HttpError> {
         let caller = Caller::from_request_parts(parts, state).await?;
         caller.require_node_scope()?;
-        let Query(wait) = Query::<Wait>::from_request_parts(parts, state).await?;
+        let Query(query) = Query::<Q>::from_request_parts(parts, state).await?;
+        let wait = Wait::from(&query).get_duration(DEFAULT_WAIT)?;
         let mut secrets = Vec::new();
         for value in parts.headers.get_all(ROTATION_SECRET_HEADER) {
             for text in String::from_utf8_lossy(value.as_bytes()).split(',') {
@@ -57,11 +63,11 @@ impl FromRequestParts<Arc<ApiState>> for Signer {
                 })?);
             }
         }
-        Ok(Self { caller, secrets: SecretHeader(secrets), wait: wait.get_duration(DEFAULT_WAIT)? })
+        Ok(Self { caller, query, secrets: SecretHeader(secrets), wait })
     }
 }
 
-impl Signer {
+impl<Q> Signer<Q> {
     /// `build_command` gets the request's wait.
     pub(super) async fn run_command(
         self,

@@ -58,6 +58,9 @@ pub struct RetireArguments {
     /// Confirm that the agents can never send or receive again
     #[arg(long)]
     yes: bool,
+    /// Do not wait until requesters have read the output of finished tasks. They then read a gap
+    #[arg(long)]
+    discard_output: bool,
     #[command(flatten)]
     signing: SigningArguments,
 }
@@ -153,8 +156,9 @@ impl RetireArguments {
     pub async fn run(self, client: Client, output: Output) -> Result<()> {
         ensure!(self.yes, "retiring an agent cannot be undone; confirm with --yes");
         let signer = self.signing.load_signer(client)?;
-        let retire = async |client: &Client, names: &[Name]| {
-            client.retire_agents(names, signer.timeout).await
+        let retire = async |client: &Client, names: &[Name]| match self.discard_output {
+            true => client.retire_agents_now(names, signer.timeout).await,
+            false => client.retire_agents(names, signer.timeout).await,
         };
         let results = signer.run_batches(&self.names, retire).await?;
         print_results(output, &results, |agent| format!("{} {}", agent.name, agent.state))?;

@@ -7,6 +7,7 @@ mod events;
 mod identities;
 mod inbox;
 mod messages;
+mod retirements;
 mod rotations;
 mod status;
 mod stream;
@@ -36,6 +37,7 @@ pub(super) fn build_routes() -> Routes {
         .merge(status::build_routes())
         .merge(agents::build_routes())
         .merge(rotations::build_routes())
+        .merge(retirements::build_routes())
         .merge(messages::build_routes())
         .merge(inbox::build_routes())
         .merge(tasks::build_routes())

@@ -1,4 +1,4 @@
-//! Calls that extend an agent's key log: rotations, recoveries, moves and retirements.
+//! Calls that extend an agent's key log: rotations, recoveries and moves.
 
 use utoipa_axum::routes;
 use zoweave_client::types::*;
@@ -17,8 +17,6 @@ pub(super) fn build_routes() -> Routes {
         .routes(routes!(recover_agents))
         .routes(routes!(move_agent))
         .routes(routes!(move_agents))
-        .routes(routes!(retire_agent))
-        .routes(routes!(retire_agents))
 }
 
 /// Rotates an agent's keys, and waits until the new tip is witnessed.
@@ -100,29 +98,6 @@ async fn move_agents(
     Json(request): Json<MoveAgentsRequest>,
 ) -> JsonResult<Batch<ItemResult<AgentInfo>>> {
     Ok(build_batch_response(run_move(signer, request).await?))
-}
-
-/// Ends an agent's key log for good, and waits until its group stores the last event.
-#[utoipa::path(post, path = "/v1/agents/{name}/retirements",
-    params(("name" = Name, Path), Wait, SecretHeader),
-    responses((status = OK, body = AgentInfo)))]
-async fn retire_agent(signer: Signer, Path(agent): Path<Name>) -> JsonResult<AgentInfo> {
-    let results =
-        signer.run_command(|wait| IdentityCommand::Retire { agents: vec![agent], wait }).await?;
-    Ok(Json(take_only_item(results)??))
-}
-
-/// Retires many agents.
-#[utoipa::path(post, path = "/v1/batch/retirements", params(Wait, SecretHeader),
-    request_body = Batch<Name>,
-    responses((status = OK, body = Batch<ItemResult<AgentInfo>>)))]
-async fn retire_agents(
-    signer: Signer,
-    Json(request): Json<Batch<Name>>,
-) -> JsonResult<Batch<ItemResult<AgentInfo>>> {
-    check_item_count("items", &request.items)?;
-    let build_command = |wait| IdentityCommand::Retire { agents: request.items, wait };
-    Ok(build_batch_response(signer.run_command(build_command).await?))
 }
 
 async fn run_rotation(signer: Signer, request: RotateAgentsRequest) -> AgentResults {

@@ -22,6 +22,7 @@ mod resend;
 mod stream;
 mod submit;
 mod tables;
+mod task_output;
 mod transmit;
 mod withdrawals;
 
@@ -51,6 +52,7 @@ use self::tables::{
     BODIES, EXPIRY, EXPIRY_CUTOFFS, ExpiryCutoff, FINISHED, PENDING, PendingMessage,
     QUEUE_TAG_SECRET, RUN_TIME_EXPIRY,
 };
+pub(super) use self::task_output::find_unread_task;
 use self::withdrawals::Withdrawals;
 use super::expiry::ExpiryIndex;
 use super::paged_scan::PagedScan;

@@ -24,11 +24,17 @@ use super::{
 use crate::command::TasksCommand;
 use crate::contacts;
 use crate::messaging::inbox::{Inbox, TaskStream};
-use crate::messaging::outbox::{Outbox, Submission, create_message_id, may_have_opened_task};
+use crate::messaging::outbox::{
+    Outbox, Submission, create_message_id, find_unread_task, may_have_opened_task,
+};
 use crate::messaging::services::Services;
 
 /// Long enough for a rotation or a hub's restart. After it, the caller gets `unavailable`.
 const ATTACH_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The unread output that all tasks with one peer share. Each task's own window would let many
+/// of them fill the peer's inbox, behind which the task that it reads would wait.
+const SHARED_WINDOW_BYTES: u64 = 24 << 20;
 
 /// Holds updates while their agent attaches: until the hub's verdict, the node cannot know whether
 /// it was restored, and so whether the task may continue.
@@ -105,6 +111,11 @@ impl TaskCommands {
             TasksCommand::AcknowledgeEntries(cursors) => {
                 let results = cursors.iter().map(|cursor| acknowledge_entries(services, cursor));
                 results.collect::<BatchResults<_>>().into()
+            }
+            TasksCommand::FindUnread(names) => {
+                let mut agents = names.iter().filter_map(|name| services.identity.find_agent(name));
+                let task = agents.find_map(|agent| find_unread_task(services, agent));
+                Page { items: Vec::from_iter(task), next: None }.into()
             }
             TasksCommand::List(query) => list_tasks(services, &query).into(),
         };
@@ -344,7 +355,8 @@ pub(super) fn update_task(
     transcript.save(services.store_mut());
     services.tasks.apply_own_update(services.context, key, part, reply_to);
     require_confirmation(services, agent);
-    build_change(services, id, message)
+    let is_peer_behind = outbox.count_pending_bytes(task.peer) > SHARED_WINDOW_BYTES;
+    Ok(TaskChange { is_peer_behind, ..build_change(services, id, message)? })
 }
 
 fn build_update_part(
@@ -398,7 +410,7 @@ fn build_change(
 ) -> Result<TaskChange, ApiError> {
     let (key, task) = find_task(services, &message.agent, id)?;
     let task = task.describe_task(services.store(), key);
-    Ok(TaskChange { task, message, is_question_unanswered: false })
+    Ok(TaskChange { task, message, is_question_unanswered: false, is_peer_behind: false })
 }
 
 pub(super) fn find_task(

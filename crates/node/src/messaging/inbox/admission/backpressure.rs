@@ -1,5 +1,6 @@
 //! Keeps one sender or hub from taking the space of all others.
 
+use zoweave_client::types::TaskRole;
 use zoweave_protocol::{HubId, Instant, Name, TaskId};
 use zoweave_runtime::store::{MAX_SMALL_ITEM_BYTES, ReservePurpose};
 use zoweave_runtime::token_bucket::Rate;
@@ -7,8 +8,9 @@ use zoweave_runtime::token_bucket::Rate;
 use super::{Admission, has_record};
 use crate::messaging::inbox::arrival::build_link;
 use crate::messaging::inbox::backlog::{Backlog, build_finished_account};
-use crate::messaging::inbox::tables::{InboxKey, Link};
+use crate::messaging::inbox::tables::{InboxKey, Link, TaskStream};
 use crate::messaging::services::Services;
+use crate::messaging::tasks::Transcript;
 use crate::messaging::transport::AcceptedMessage;
 use crate::messaging::usage::Usage;
 
@@ -139,6 +141,15 @@ fn exceeds_shares(
     {
         return true;
     }
+    // Other workers' unread output must not stop a task whose reader has read all of its own.
+    let is_awaited_output = || {
+        updated_task.is_some_and(|id| {
+            services.tasks.get_open_role((agent, id)) == Some(TaskRole::Requester)
+                && !backlog.held_updates.has_unread(TaskStream::new((agent, id), sender))
+                && Transcript::load(store, (agent, id)).header.has_readers
+                && !follows_gap()
+        })
+    };
     if is_exempt {
         return false;
     }
@@ -161,6 +172,7 @@ fn exceeds_shares(
     };
     exceeds_share(0, store.available_bytes() / 8)
         && (!has_consumer || exceeds_share(1, 0) || follows_gap())
+        && !is_awaited_output()
 }
 
 /// Returns whether the sender's dead letters and deduplication records cannot grow by `size_bytes`.

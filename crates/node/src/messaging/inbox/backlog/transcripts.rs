@@ -32,6 +32,10 @@ impl HeldUpdates {
         self.iter_messages(stream, Progress::Unread, Progress::Unread).count()
     }
 
+    pub fn has_unread(&self, stream: TaskStream) -> bool {
+        self.iter_messages(stream, Progress::Unread, Progress::Unread).next().is_some()
+    }
+
     pub fn schedule_task(&mut self, stream: TaskStream) {
         if self.iter_messages(stream, Progress::Unread, Progress::Refused).next().is_some() {
             self.scheduled.insert(stream);
