@@ -165,6 +165,7 @@ impl Components {
                 |context| build_report(context, &self.witness, &self.views, &self.relay),
             ),
             Frame::Tunnel(frame) => context.handle_tunnel_frame(link, frame),
+            Frame::Register(_) => context.reject_frame(link, "Register"),
             Frame::Error(error) => context.handle_link_error(link, error),
             Frame::DuplicateHub(report) => self.duplicates.handle_report(context, link, report),
             Frame::Access(AccessFrame::ForwardedPage { reader: BACKFILL_READER, .. }) => {

@@ -5,6 +5,7 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use zoweave_client::types::EventData;
+use zoweave_protocol::register::ActiveTerm;
 use zoweave_protocol::wire::Capabilities;
 use zoweave_protocol::wire::session::ProcessKey;
 use zoweave_protocol::{
@@ -42,6 +43,8 @@ pub struct NodeConfig {
     pub inbox_capacity: u64,
     /// What the process announces. Only simulations of other releases change it.
     pub capabilities: Capabilities,
+    /// Set if the process is the active one of several replicas.
+    pub active_term: Option<ActiveTerm>,
 }
 
 impl NodeConfig {
@@ -61,6 +64,7 @@ impl NodeConfig {
             agents_per_link: NonZeroUsize::MAX,
             inbox_capacity: DEFAULT_INBOX_CAPACITY,
             capabilities: Capabilities::SUPPORTED,
+            active_term: None,
         }
     }
 

@@ -21,6 +21,7 @@ mod machine;
 mod messaging;
 mod migrations;
 mod pins;
+pub mod register;
 pub mod server;
 pub mod statistics;
 mod table_ids;

@@ -199,7 +199,9 @@ impl Components {
             Frame::Relay(frame) => {
                 self.pass_to_messaging(context, MessagingInput::Frame(link, frame))
             }
-            Frame::Group(_) | Frame::View(_) | Frame::DuplicateHub(_) => context.io.close(link),
+            Frame::Group(_) | Frame::View(_) | Frame::DuplicateHub(_) | Frame::Register(_) => {
+                context.io.close(link)
+            }
         }
     }
 

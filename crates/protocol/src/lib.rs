@@ -18,6 +18,7 @@ pub mod parallel;
 pub mod receipt_token;
 pub mod record;
 pub mod record_proof;
+pub mod register;
 pub mod sealing;
 pub mod send_identity;
 pub mod session_log;

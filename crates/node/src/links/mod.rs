@@ -23,6 +23,7 @@ use zoweave_runtime::{Io, LinkId, Timers};
 
 use self::extra::ExtraLinks;
 use self::standby::Standby;
+pub(crate) use self::tickets::read_tickets;
 use crate::{Context, Event, Reply};
 
 /// Covers the TCP and TLS handshakes and the hub's answer to `Join`.

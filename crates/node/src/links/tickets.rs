@@ -1,9 +1,10 @@
 //! Stores the tickets with which the node reaches the other members of its groups.
 
+use zoweave_protocol::register::{ActiveTerm, ReplicaProof};
 use zoweave_protocol::ticket::EncryptedTicket;
-use zoweave_protocol::wire::{EarlyFrame, SessionFrame, TunnelFrame};
+use zoweave_protocol::wire::{EarlyFrame, RegisterFrame, SessionFrame, TunnelFrame};
 use zoweave_protocol::{Digest, HubId, Invitation, Ticket};
-use zoweave_runtime::{LinkId, Table};
+use zoweave_runtime::{LinkId, Store, Table};
 
 use super::GroupLinks;
 use crate::{Context, table_ids};
@@ -13,12 +14,12 @@ const TICKETS: Table<HubId, Vec<EncryptedTicket>> = Table::new(table_ids::TICKET
 
 /// Returns the tickets of `invitation` for the current cosigners of its hub.
 pub(super) fn load_tickets(context: &Context, invitation: &Invitation) -> Vec<Ticket> {
-    let tickets = context.io.store.get(&TICKETS, &invitation.hub).into_iter().flatten();
-    select_tickets(
-        context,
-        invitation,
-        tickets.filter_map(|ticket| ticket.decrypt(invitation)).collect(),
-    )
+    select_tickets(context, invitation, read_tickets(&context.io.store, invitation))
+}
+
+pub(crate) fn read_tickets(store: &Store, invitation: &Invitation) -> Vec<Ticket> {
+    let tickets = store.get(&TICKETS, &invitation.hub).into_iter().flatten();
+    tickets.filter_map(|ticket| ticket.decrypt(invitation)).collect()
 }
 
 pub(super) fn store_tickets(context: &mut Context, invitation: &Invitation, tickets: Vec<Ticket>) {
@@ -64,6 +65,10 @@ impl GroupLinks {
             return;
         };
         context.io.send_early(link, EarlyFrame::new(frame));
+        if let Some(ActiveTerm { keys, term }) = &context.config.active_term {
+            let proof = ReplicaProof::new(keys, context.process_id, Some(*term));
+            context.io.send_early(link, RegisterFrame::Identify(proof.into()));
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use super::group::{GroupBody, GroupRequest};
 use super::view::{ViewBody, ViewReply};
 use super::{
     BroadcastFrame, DirectoryFrame, DuplicateHub, FederationFrame, Frame, Hello, LinkError,
-    SessionFrame,
+    RegisterFrame, SessionFrame,
 };
 
 /// A frame that stays true if a crash undoes the step that sends it.
@@ -77,4 +77,4 @@ macro_rules! allow_early {
     )*};
 }
 
-allow_early!(Hello, LinkError, BroadcastFrame, DirectoryFrame, DuplicateHub);
+allow_early!(Hello, LinkError, BroadcastFrame, DirectoryFrame, DuplicateHub, RegisterFrame);

@@ -26,6 +26,8 @@ pub enum LinkError {
     InvalidTicket { home: HubId, invitation: InvitationId },
     #[error("this link may open no tunnel to hub {0}")]
     ForbiddenTarget(HubId),
+    #[error("this replica's term {term} has ended; the register has term {current_term}")]
+    TermEnded { term: u64, current_term: u64 },
 }
 
 impl LinkError {

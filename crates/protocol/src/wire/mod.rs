@@ -15,6 +15,7 @@ pub mod feed;
 pub mod group;
 pub mod lane;
 pub mod lookup;
+pub mod register;
 pub mod relay;
 pub mod session;
 pub mod tunnel;
@@ -32,6 +33,7 @@ pub use self::federation::FederationFrame;
 pub use self::group::GroupFrame;
 pub use self::lane::Lane;
 pub use self::lookup::LookupFrame;
+pub use self::register::RegisterFrame;
 pub use self::relay::RelayFrame;
 pub use self::session::SessionFrame;
 pub use self::tunnel::TunnelFrame;
@@ -71,6 +73,7 @@ define_frame! {
     View(ViewFrame),
     Access(AccessFrame),
     Tunnel(TunnelFrame),
+    Register(RegisterFrame),
 }
 
 impl Frame {
