@@ -21,6 +21,7 @@ mod lookup;
 mod machine;
 mod migrations;
 mod primaries;
+mod registers;
 pub mod relay;
 pub mod server;
 mod sessions;

@@ -13,6 +13,7 @@ use crate::federation::{FederationUpdates, build_report};
 use crate::health::{Assessor, DuplicateDetector, Finding, HealthMonitor, NodeRestoreAlerts};
 use crate::inspection::Inspector;
 use crate::lookup::Lookup;
+use crate::registers::Registers;
 use crate::relay::{Relay, Routes};
 use crate::sessions::Sessions;
 use crate::status::{HubStatus, describe_peers};
@@ -33,6 +34,7 @@ pub(crate) struct Components {
     lookup: Lookup,
     pub views: Views,
     pub sessions: Sessions,
+    registers: Registers,
     pub relay: Relay,
     federation: FederationUpdates,
     directory: Directory,
@@ -89,6 +91,7 @@ impl Machine for Hub {
             self.components.lookup.next_timeout(),
             self.components.views.next_timeout(),
             self.components.sessions.next_timeout(&self.components.witness),
+            self.components.registers.next_timeout(),
             self.components.relay.next_timeout(),
             self.components.federation.updater.next_timeout(),
             Some(self.components.health.next_timeout()),
@@ -112,6 +115,7 @@ impl Components {
             lookup: Lookup::default(),
             views: Views::start(context),
             sessions: Sessions::start(context),
+            registers: Registers::default(),
             relay: Relay::start(context),
             federation: FederationUpdates::start(context),
             directory: Directory::default(),
@@ -165,7 +169,9 @@ impl Components {
                 |context| build_report(context, &self.witness, &self.views, &self.relay),
             ),
             Frame::Tunnel(frame) => context.handle_tunnel_frame(link, frame),
-            Frame::Register(_) => context.reject_frame(link, "Register"),
+            Frame::Register(frame) => {
+                self.registers.handle_frame(context, &self.views, &self.sessions, link, frame)
+            }
             Frame::Error(error) => context.handle_link_error(link, error),
             Frame::DuplicateHub(report) => self.duplicates.handle_report(context, link, report),
             Frame::Access(AccessFrame::ForwardedPage { reader: BACKFILL_READER, .. }) => {
@@ -272,6 +278,7 @@ impl Components {
             self.lookup.handle_event(context, &event);
             self.views.handle_event(context, &event);
             self.sessions.handle_event(context, &mut self.witness, &mut self.views, &event);
+            self.registers.handle_event(context, &self.views, &event);
             self.relay.handle_event(context, &event);
             self.access_relay.handle_event(context, &event);
             self.access_backfill.handle_event(context, &event);
@@ -284,6 +291,7 @@ impl Components {
 
     fn flush(&mut self, context: &mut Context) {
         self.federation.updater.flush(context.io, context.federation);
+        self.registers.flush(context, &mut self.views);
         self.sessions.flush(context, &mut self.witness, &mut self.views);
         self.views.flush(context, &mut self.witness);
         self.lookup.flush(context, &mut self.witness, &mut self.broadcast);

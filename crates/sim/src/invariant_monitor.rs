@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use zoweave_protocol::session_log::{LoggedClaim, SessionEntry};
-use zoweave_protocol::wire::feed::FeedReply;
+use zoweave_protocol::wire::feed::{FeedReply, LogEntry};
 use zoweave_protocol::wire::group::{AgentUpdate, GroupBody, GroupReply, GroupRequest};
 use zoweave_protocol::wire::session::{Intent, LoginReply, Verdict};
 use zoweave_protocol::wire::view::{ViewBody, ViewReply, ViewRequest};
@@ -180,7 +180,12 @@ fn list_claims(reply: &FeedReply) -> Vec<LoggedClaim> {
         FeedReply::Batches { batches, .. } => {
             batches.iter().flat_map(|batch| &batch.reports).map(|report| &report.entry).collect()
         }
-        FeedReply::Entries(entries) => entries.iter().flatten().collect(),
+        FeedReply::Entries(entries) => (entries.iter().flatten())
+            .filter_map(|entry| match entry {
+                LogEntry::Session(entry) => Some(entry),
+                LogEntry::Record(_) => None,
+            })
+            .collect(),
         _ => Vec::new(),
     };
     entries.iter().flat_map(|entry| &entry.claims).copied().collect()

@@ -122,6 +122,11 @@ impl Sessions {
         self.sessions.values().filter(|session| session.state == SessionState::Attached).count()
     }
 
+    /// Returns the group that `link` has joined, and the process that has proved its id there.
+    pub fn get_joined_process(&self, link: LinkId) -> Option<(HubId, zoweave_protocol::ProcessId)> {
+        self.nodes.get(&link).map(|node| (node.home, node.process_id))
+    }
+
     pub fn count_node_links(&self) -> usize {
         self.nodes.len()
     }

@@ -102,15 +102,10 @@ impl Stream {
         let position = Position { tag: batch.tag, index: self.position.index.checked_add(1)? };
         let is_expected = (self.position.tag..=self.target.position.tag).contains(&batch.tag)
             && (self.view.is_some() || position <= self.target.position);
-        (is_expected && batch.reports.iter().all(|report| log.admits_agent(report.agent)))
-            .then_some(())?;
+        (is_expected && log.admits_batch(&batch)).then_some(())?;
         (self.position, self.is_acknowledgement_due) = (position, true);
         match &self.install {
-            Some(Install::Copy(copy)) => {
-                for report in batch.reports.iter().filter(|report| copy.has_copied(report.agent)) {
-                    log.extend_entry(io, report.agent, &report.entry);
-                }
-            }
+            Some(Install::Copy(copy)) => log.apply_batch(io, &batch, |key| copy.has_copied(key)),
             _ => log.append_batch(io, batch),
         }
         self.advance_install(io, log)

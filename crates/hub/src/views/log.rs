@@ -1,4 +1,4 @@
-//! One group's session log in the store: its position, and each agent's entry.
+//! One group's session log in the store: its position, each agent's entry, and its [`records`](super::records).
 //!
 //! An entry is a head row, which is also kept in memory, and one row for the claims of each report.
 //! So a report costs two writes and no read.
@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::session_log::{LoggedClaim, MAX_CLAIM_COUNT, SessionEntry};
 use zoweave_protocol::wire::feed::{
-    Batch, BucketFingerprints, FeedReply, LogState, Position, SessionSummary,
+    Batch, BucketFingerprints, EntryKey, EntrySummary, FeedReply, LogEntry, LogRecord, LogState,
+    MAX_RECORD_BYTES, Position, SessionSummary,
 };
 use zoweave_protocol::wire::view::Trust;
 use zoweave_protocol::{AgentId, Digest, HubId, Instant, Timestamp, codec};
@@ -19,6 +20,7 @@ use zoweave_runtime::store::{Account, AccountKind};
 use zoweave_runtime::{Io, Store, Table};
 
 use super::recent_batches::RecentBatches;
+use super::records::{RECORDS, RecordIndex};
 use super::stored_logs::StoredHead;
 use crate::relay::Quotas;
 use crate::{Context, Reply, table_ids};
@@ -85,6 +87,7 @@ pub(super) struct SessionLog {
     /// The batches that led to the position. There are none while the log is dirty.
     pub recent: RecentBatches,
     heads: BTreeMap<AgentId, Head>,
+    pub records: RecordIndex,
     fingerprints: [u128; 256],
     next_scan_time: Instant,
     scan_cursor: AgentId,
@@ -115,12 +118,16 @@ impl SessionLog {
             written_tag: None,
             recent: RecentBatches::new(header.state.position),
             heads: BTreeMap::new(),
+            records: RecordIndex::default(),
             fingerprints: [0; 256],
             next_scan_time: Instant(0),
             scan_cursor: AgentId::MIN,
         };
         for ((_, agent), head) in store.scan_prefix(&HEADS, &home, usize::MAX) {
             log.index_head(agent, Some(head));
+        }
+        for ((_, key), record) in store.scan_prefix(&RECORDS, &home, usize::MAX) {
+            log.index_record(key, Some(&record));
         }
         log
     }
@@ -174,12 +181,29 @@ impl SessionLog {
 
     /// The log must be clean.
     pub fn append_batch(&mut self, io: &mut Io<Reply>, batch: Batch) {
-        for report in &batch.reports {
-            self.extend_entry(io, report.agent, &report.entry);
-        }
+        self.apply_batch(io, &batch, |_| true);
         self.header.state.position = Position { tag: batch.tag, index: self.position().index + 1 };
         io.store.put(&HEADERS, &self.home, &self.header);
         self.recent.push_batch(batch);
+    }
+
+    /// Changes the entries that `is_selected` accepts, and not the position.
+    pub fn apply_batch(
+        &mut self,
+        io: &mut Io<Reply>,
+        batch: &Batch,
+        is_selected: impl Fn(EntryKey) -> bool,
+    ) {
+        for report in
+            batch.reports.iter().filter(|report| is_selected(EntryKey::Session(report.agent)))
+        {
+            self.extend_entry(io, report.agent, &report.entry);
+        }
+        for (key, record) in
+            batch.records.iter().filter(|(key, _)| is_selected(EntryKey::Record(*key)))
+        {
+            self.write_record(io, *key, Some(record));
+        }
     }
 
     /// Makes the present entries the start of the view `tag`, whose primary this hub is.
@@ -189,7 +213,7 @@ impl SessionLog {
             Position { tag, index: if index < MAX_INITIAL_INDEX { index + 1 } else { 0 } };
         match position.index == 0 || (is_dirty && !mutation::is_removed(Rule::DirtyLogIsCompared)) {
             true => self.set_state(&mut io.store, LogState { position, is_dirty: false }),
-            false => self.append_batch(io, Batch { tag, reports: Vec::new() }),
+            false => self.append_batch(io, Batch { tag, ..Batch::default() }),
         }
         self.written_tag = Some(tag);
         self.complete_install(&mut io.store);
@@ -204,13 +228,16 @@ impl SessionLog {
 
     /// Deletes every entry. Returns false if the step's budget ends first.
     pub fn clear(&mut self, io: &mut Io<Reply>) -> bool {
-        while let Some((&agent, _)) = self.heads.first_key_value() {
+        loop {
+            let agents = self.heads.keys().map(|&agent| EntryKey::Session(agent));
+            let records =
+                self.records.list_versions(Digest::MIN).map(|(key, _)| EntryKey::Record(key));
+            let Some(key) = agents.chain(records).next() else { return true };
             if !io.budget.try_charge(LOG_JOB, Cost::of_rows(1)) {
                 return false;
             }
-            self.delete_entry(io, agent);
+            self.delete_entry(io, key);
         }
-        true
     }
 }
 
@@ -235,11 +262,22 @@ impl SessionLog {
             .collect()
     }
 
-    pub fn list_summaries(&self, bucket: u8) -> impl Iterator<Item = (AgentId, SessionSummary)> {
+    pub fn list_summaries(&self, bucket: u8) -> impl Iterator<Item = (EntryKey, EntrySummary)> {
         let mut first = AgentId::MIN;
         first.0[0] = bucket;
-        let heads = self.heads.range(first..).take_while(move |(agent, _)| agent.0[0] == bucket);
-        heads.map(|(&agent, head)| (agent, head.summary))
+        let is_in_bucket = move |(key, _): &(EntryKey, _)| key.bucket() == bucket;
+        let sessions = (self.heads.range(first..))
+            .map(|(&agent, head)| (EntryKey::Session(agent), EntrySummary::Session(head.summary)));
+        let records = (self.records.list_versions(Digest(first.0)))
+            .map(|(key, version)| (EntryKey::Record(key), EntrySummary::Record(version)));
+        sessions.take_while(is_in_bucket).chain(records.take_while(is_in_bucket))
+    }
+
+    pub fn find_summary(&self, key: EntryKey) -> Option<EntrySummary> {
+        match key {
+            EntryKey::Session(agent) => self.get_summary(agent).map(EntrySummary::Session),
+            EntryKey::Record(key) => self.records.get_version(key).map(EntrySummary::Record),
+        }
     }
 
     pub fn list_entries(&self, buckets: &[u8]) -> FeedReply {
@@ -254,14 +292,88 @@ impl SessionLog {
         FeedReply::EntryList { bucket_count, entries }
     }
 
-    pub fn read_entries(&self, io: &mut Io<Reply>, agents: &[AgentId]) -> FeedReply {
+    pub fn read_entries(&self, io: &mut Io<Reply>, keys: &[EntryKey]) -> FeedReply {
         let mut page_length = 0;
-        let entries = agents.iter().map_while(|&agent| {
-            let entry = (page_length < MAX_PAGE_LENGTH).then(|| self.read_entry(io, agent))?;
-            page_length += 1 + entry.as_ref().map_or(0, |entry| entry.claims.len());
+        let entries = keys.iter().map_while(|&key| {
+            let entry = (page_length < MAX_PAGE_LENGTH).then(|| match key {
+                EntryKey::Session(agent) => self.read_entry(io, agent).map(LogEntry::Session),
+                EntryKey::Record(key) => self.read_record(&io.store, key).map(LogEntry::Record),
+            })?;
+            page_length += 1 + match &entry {
+                Some(LogEntry::Session(entry)) => entry.claims.len(),
+                Some(LogEntry::Record(record)) => record.value.len() / size_of::<LoggedClaim>(),
+                None => 0,
+            };
             Some(entry)
         });
         FeedReply::Entries(entries.collect())
+    }
+
+    /// Stores another hub's `entry`, or with `is_merged` what it adds to this log's. Returns `None` if it is
+    /// invalid, or exceeds the quota.
+    pub fn copy_entry(
+        &mut self,
+        io: &mut Io<Reply>,
+        key: EntryKey,
+        entry: Option<LogEntry>,
+        is_merged: bool,
+    ) -> Option<()> {
+        match (key, entry) {
+            (_, None) if is_merged => {}
+            (_, None) => self.delete_entry(io, key),
+            (EntryKey::Session(agent), Some(LogEntry::Session(entry)))
+                if self.admits_agent(agent) =>
+            {
+                self.copy_session_entry(io, agent, entry, is_merged)
+            }
+            (EntryKey::Record(key), Some(LogEntry::Record(record)))
+                if self.admits_record(&record) =>
+            {
+                if !is_merged || self.records.get_version(key) < Some(record.version) {
+                    self.write_record(io, key, Some(&record));
+                }
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+
+    /// Whether another member may write `batch`.
+    pub fn admits_batch(&self, batch: &Batch) -> bool {
+        batch.reports.iter().all(|report| self.admits_agent(report.agent))
+            && batch.records.iter().all(|(_, record)| self.admits_record(record))
+    }
+}
+
+/// The records.
+impl SessionLog {
+    pub fn read_record(&self, store: &Store, key: Digest) -> Option<LogRecord> {
+        self.records.read_record(store, self.home, key)
+    }
+
+    /// What a primary admits in new records. That leaves its followers room for the records' growth.
+    pub fn get_record_quota(&self) -> u64 {
+        self.quota_bytes / 8
+    }
+
+    fn admits_record(&self, record: &LogRecord) -> bool {
+        record.value.len() <= MAX_RECORD_BYTES && self.records.total_bytes <= self.quota_bytes
+    }
+
+    fn write_record(&mut self, io: &mut Io<Reply>, key: Digest, record: Option<&LogRecord>) {
+        match record {
+            Some(record) => io.store.put(&RECORDS, &(self.home, key), record),
+            None => io.store.delete(&RECORDS, &(self.home, key)),
+        }
+        io.budget.charge(LOG_JOB, Cost::of_rows(1));
+        self.index_record(key, record);
+    }
+
+    fn index_record(&mut self, key: Digest, record: Option<&LogRecord>) {
+        let previous = self.records.replace_head(key, record);
+        for version in previous.into_iter().chain(record.map(|record| record.version)) {
+            self.toggle_fingerprint(key.0[0], &(key, version));
+        }
     }
 }
 
@@ -273,7 +385,7 @@ impl SessionLog {
     }
 
     /// Whether another member may write to the entry of `agent`.
-    pub fn admits_agent(&self, agent: AgentId) -> bool {
+    fn admits_agent(&self, agent: AgentId) -> bool {
         self.admits_entry_count(self.heads.len()) || self.heads.contains_key(&agent)
     }
 
@@ -326,7 +438,7 @@ impl SessionLog {
     /// Stores another hub's `entry`, alone or merged with this log's. If it only adds to this log's, the
     /// stored rows stay. New rows would restart their claims' retention, so under frequent copies no claim
     /// would ever be dropped.
-    pub fn copy_entry(
+    fn copy_session_entry(
         &mut self,
         io: &mut Io<Reply>,
         agent: AgentId,
@@ -348,12 +460,16 @@ impl SessionLog {
         if is_extension || is_merged {
             entry.claims.retain(|claim| !own.covers_claim(claim));
         } else {
-            self.delete_entry(io, agent);
+            self.delete_entry(io, EntryKey::Session(agent));
         }
         self.extend_entry(io, agent, &entry);
     }
 
-    pub fn delete_entry(&mut self, io: &mut Io<Reply>, agent: AgentId) {
+    fn delete_entry(&mut self, io: &mut Io<Reply>, key: EntryKey) {
+        let agent = match key {
+            EntryKey::Session(agent) => agent,
+            EntryKey::Record(key) => return self.write_record(io, key, None),
+        };
         if let Some(mut head) = self.heads.get(&agent).copied() {
             self.drop_claims(io, agent, &mut head, |_, _, _| true);
             self.write_head(io, agent, None);
@@ -464,9 +580,13 @@ impl SessionLog {
             return;
         }
         for summary in summaries.into_iter().flatten() {
-            let digest = Digest::hash_bytes(&codec::encode(&(agent, summary)));
-            self.fingerprints[usize::from(agent.0[0])] ^=
-                u128::from_le_bytes(std::array::from_fn(|index| digest.0[index]));
+            self.toggle_fingerprint(agent.0[0], &(agent, summary));
         }
+    }
+
+    fn toggle_fingerprint(&mut self, bucket: u8, summary: &impl Serialize) {
+        let digest = Digest::hash_bytes(&codec::encode(summary));
+        self.fingerprints[usize::from(bucket)] ^=
+            u128::from_le_bytes(std::array::from_fn(|index| digest.0[index]));
     }
 }

@@ -8,9 +8,9 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use zoweave_protocol::Instant;
 use zoweave_protocol::collections::{HashMap, HashSet};
-use zoweave_protocol::wire::feed::{FeedReply, FeedRequest, SessionSummary};
-use zoweave_protocol::{AgentId, Instant};
+use zoweave_protocol::wire::feed::{EntryKey, EntrySummary, FeedReply, FeedRequest};
 use zoweave_runtime::Io;
 use zoweave_runtime::scheduling::Cost;
 
@@ -28,9 +28,9 @@ pub(super) struct LogCopy {
     /// The differing buckets that the source has yet to list.
     unlisted_buckets: BTreeSet<u8>,
     unrequested_buckets: PageQueue<u8>,
-    /// The agents of listed buckets whose entries have yet to be read.
-    differing_agents: HashSet<AgentId>,
-    unrequested_agents: PageQueue<AgentId>,
+    /// The keys of listed buckets whose entries have yet to be read.
+    differing_keys: HashSet<EntryKey>,
+    unrequested_keys: PageQueue<EntryKey>,
     /// The source answers in this order.
     unanswered_requests: VecDeque<(FeedRequest, Instant)>,
     /// How many requests may be unanswered.
@@ -73,33 +73,33 @@ impl LogCopy {
             is_merged,
             unlisted_buckets: differing_buckets.iter().copied().collect(),
             unrequested_buckets: PageQueue::new(differing_buckets),
-            differing_agents: HashSet::default(),
-            unrequested_agents: PageQueue::new(Vec::new()),
+            differing_keys: HashSet::default(),
+            unrequested_keys: PageQueue::new(Vec::new()),
             unanswered_requests: VecDeque::new(),
             window: 1,
         }
     }
 
     pub fn is_complete(&self) -> bool {
-        self.unlisted_buckets.is_empty() && self.differing_agents.is_empty()
+        self.unlisted_buckets.is_empty() && self.differing_keys.is_empty()
     }
 
-    /// Whether the agent's entry equals the source's. Otherwise a later page includes its reports.
-    pub fn has_copied(&self, agent: AgentId) -> bool {
-        !self.unlisted_buckets.contains(&agent.0[0]) && !self.differing_agents.contains(&agent)
+    /// Whether the entry equals the source's. Otherwise a later page includes its changes.
+    pub fn has_copied(&self, key: EntryKey) -> bool {
+        !self.unlisted_buckets.contains(&key.bucket()) && !self.differing_keys.contains(&key)
     }
 
     /// Lists precede reads, so that few differences fit into one page.
     pub fn pop_request(&mut self, io: &mut Io<Reply>) -> Option<FeedRequest> {
         if self.unanswered_requests.len() >= self.window
-            || (self.unrequested_buckets.keys.is_empty() && self.unrequested_agents.keys.is_empty())
+            || (self.unrequested_buckets.keys.is_empty() && self.unrequested_keys.keys.is_empty())
             || !io.budget.try_charge(LOG_JOB, Cost::of_rows(1))
         {
             return None;
         }
         let request = match self.unrequested_buckets.pop_page() {
             Some(buckets) => FeedRequest::ListEntries { buckets },
-            None => FeedRequest::ReadEntries { agents: self.unrequested_agents.pop_page()? },
+            None => FeedRequest::ReadEntries { keys: self.unrequested_keys.pop_page()? },
         };
         self.unanswered_requests.push_back((request.clone(), io.now.monotonic));
         Some(request)
@@ -124,25 +124,20 @@ impl LogCopy {
                 FeedRequest::ListEntries { mut buckets },
                 FeedReply::EntryList { bucket_count, entries },
             ) if (1..=buckets.len()).contains(&bucket_count.into())
-                && log.admits_entry_count(self.differing_agents.len() / 2) =>
+                && log.admits_entry_count(self.differing_keys.len() / 2) =>
             {
                 io.budget.charge(LOG_JOB, Cost::of_rows(entries.len() / 4));
                 self.unrequested_buckets.requeue_unanswered(&mut buckets, bucket_count.into());
                 self.unlisted_buckets.retain(|bucket| !buckets.contains(bucket));
                 self.compare_entries(log, &buckets, entries.into_iter().collect());
             }
-            (FeedRequest::ReadEntries { mut agents }, FeedReply::Entries(entries))
-                if (1..=agents.len()).contains(&entries.len()) =>
+            (FeedRequest::ReadEntries { mut keys }, FeedReply::Entries(entries))
+                if (1..=keys.len()).contains(&entries.len()) =>
             {
-                self.unrequested_agents.requeue_unanswered(&mut agents, entries.len());
-                for (agent, entry) in agents.into_iter().zip(entries) {
-                    match entry {
-                        None if self.is_merged => {}
-                        None => log.delete_entry(io, agent),
-                        Some(_) if !log.admits_agent(agent) => return None,
-                        Some(entry) => log.copy_entry(io, agent, entry, self.is_merged),
-                    }
-                    self.differing_agents.swap_remove(&agent);
+                self.unrequested_keys.requeue_unanswered(&mut keys, entries.len());
+                for (key, entry) in keys.into_iter().zip(entries) {
+                    log.copy_entry(io, key, entry, self.is_merged)?;
+                    self.differing_keys.swap_remove(&key);
                 }
             }
             _ => return None,
@@ -155,19 +150,16 @@ impl LogCopy {
         &mut self,
         log: &SessionLog,
         buckets: &[u8],
-        entries: HashMap<AgentId, SessionSummary>,
+        entries: HashMap<EntryKey, EntrySummary>,
     ) {
-        for (agent, _) in buckets.iter().flat_map(|&bucket| log.list_summaries(bucket)) {
-            if !self.is_merged
-                && !entries.contains_key(&agent)
-                && self.differing_agents.insert(agent)
-            {
-                self.unrequested_agents.keys.push_front(agent);
+        for (key, _) in buckets.iter().flat_map(|&bucket| log.list_summaries(bucket)) {
+            if !self.is_merged && !entries.contains_key(&key) && self.differing_keys.insert(key) {
+                self.unrequested_keys.keys.push_front(key);
             }
         }
-        for (agent, summary) in entries {
-            if log.get_summary(agent) != Some(summary) && self.differing_agents.insert(agent) {
-                self.unrequested_agents.keys.push_back(agent);
+        for (key, summary) in entries {
+            if log.find_summary(key) != Some(summary) && self.differing_keys.insert(key) {
+                self.unrequested_keys.keys.push_back(key);
             }
         }
     }
@@ -176,7 +168,8 @@ impl LogCopy {
 #[cfg(test)]
 mod tests {
     use zoweave_protocol::session_log::{LoggedClaim, SessionEntry};
-    use zoweave_protocol::{HubId, Now, Timestamp};
+    use zoweave_protocol::wire::feed::LogEntry;
+    use zoweave_protocol::{AgentId, HubId, Now, Timestamp};
     use zoweave_runtime::Store;
     use zoweave_runtime::random::Generator;
 
@@ -191,7 +184,7 @@ mod tests {
                 let mut agent = AgentId::MIN;
                 agent.0[0] = bucket;
                 agent.0[1..3].copy_from_slice(&index.to_be_bytes());
-                (agent, SessionSummary::default())
+                (EntryKey::Session(agent), EntrySummary::Session(Default::default()))
             })
         };
         match request {
@@ -199,8 +192,11 @@ mod tests {
                 bucket_count: buckets.len().min(5) as u16,
                 entries: buckets.iter().take(5).flat_map(list_bucket).collect(),
             },
-            FeedRequest::ReadEntries { agents } => {
-                FeedReply::Entries(vec![Some(SessionEntry::default()); agents.len().min(1500)])
+            FeedRequest::ReadEntries { keys } => {
+                FeedReply::Entries(vec![
+                    Some(LogEntry::Session(SessionEntry::default()));
+                    keys.len().min(1500)
+                ])
             }
             _ => panic!("unexpected request {request:?}"),
         }
@@ -235,7 +231,12 @@ mod tests {
         log.extend_entry(io, AgentId::MIN, &SessionEntry { claims, ..SessionEntry::default() });
 
         let entry = SessionEntry { horizon: expires_at, ..SessionEntry::default() };
-        log.copy_entry(io, AgentId::MIN, entry.clone(), false);
+        log.copy_entry(
+            io,
+            EntryKey::Session(AgentId::MIN),
+            Some(LogEntry::Session(entry.clone())),
+            false,
+        );
 
         assert_eq!(log.read_entry(io, AgentId::MIN), Some(entry));
     }

@@ -13,7 +13,7 @@
 //! | [`positions`] | Selects the log with which a view starts. |
 //! | [`replication`] | Writes reports in batches, and confirms them. |
 //! | [`subscribers`], [`feed`] | The two ends of a feed, which carries the log to another member |
-//! | [`log`], [`recent_batches`], [`log_copy`] | The log, and the two ways to bring it up to date |
+//! | [`log`], [`records`], [`recent_batches`], [`log_copy`] | The log, and the two ways to bring it up to date |
 //! | [`rollback_guard`] | Detects that this hub's disk was restored. |
 //! | [`group_losses`] | Detects that a majority of a group was. |
 //!
@@ -30,6 +30,7 @@ pub mod migrations;
 mod positions;
 mod proposal;
 mod recent_batches;
+mod records;
 mod replication;
 mod requests;
 mod roles;
@@ -43,10 +44,10 @@ use serde::{Deserialize, Serialize};
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::session_log::{SessionEntry, SessionReport};
-use zoweave_protocol::wire::feed::SessionSummary;
+use zoweave_protocol::wire::feed::{LogRecord, SessionSummary};
 use zoweave_protocol::wire::view::{RollbackCounter, ViewBody, ViewFrame};
-use zoweave_protocol::{AgentId, Group, HubId, Instant, View};
-use zoweave_runtime::LinkId;
+use zoweave_protocol::{AgentId, Digest, Group, HubId, Instant, InvitationId, View};
+use zoweave_runtime::{LinkId, Store};
 
 pub use self::measurement::Resource;
 use self::member::Member;
@@ -173,6 +174,31 @@ impl Views {
             true => member.get_last_unconfirmed_batch(),
             false => member.schedule_batch(now),
         }
+    }
+
+    /// Includes a write that is not yet confirmed.
+    pub fn read_record(&self, store: &Store, home: HubId, key: Digest) -> Option<LogRecord> {
+        self.members.get(&home)?.read_record(store, key)
+    }
+
+    /// Replaces a record in the next batch. A new one is charged to `invitation`, and the result is false if
+    /// that exceeds a quota.
+    pub fn write_record(
+        &mut self,
+        context: &Context,
+        home: HubId,
+        key: Digest,
+        invitation: InvitationId,
+        value: Vec<u8>,
+    ) -> bool {
+        let member = self.members.get_mut(&home);
+        member.and_then(|member| member.write_record(context, key, invitation, value)).is_some()
+    }
+
+    /// Returns the batch whose confirmation shows that this hub is still the primary, and that a majority
+    /// stores all that it has read and written.
+    pub fn require_batch(&mut self, now: Instant, home: HubId) -> Option<BatchIndex> {
+        self.members.get_mut(&home)?.schedule_batch(now)
     }
 
     /// The group may have lost the successor of any attachment from a view below the result.

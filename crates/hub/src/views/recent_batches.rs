@@ -9,6 +9,7 @@ use zoweave_protocol::limits::TARGET_BATCH_BYTES;
 use zoweave_protocol::wire::feed::{Batch, Position};
 
 use super::log::measure_claims;
+use super::records::measure_record;
 
 /// About 100,000 reports, which are half a minute at 1,000 messages a second. It is reached only while a
 /// member is away.
@@ -69,7 +70,10 @@ fn measure_batch(batch: &Batch) -> usize {
     let claim_bytes = batch.reports.iter().map(|report| {
         measure_claims(&report.entry.claims) + measure_claims(&report.entry.deliveries)
     });
-    size_of_val(batch) + size_of_val(&batch.reports[..]) + claim_bytes.sum::<u64>() as usize
+    let record_bytes = batch.records.iter().map(|(_, record)| measure_record(record));
+    size_of_val(batch)
+        + size_of_val(&batch.reports[..])
+        + claim_bytes.chain(record_bytes).sum::<u64>() as usize
 }
 
 #[cfg(test)]
@@ -80,7 +84,7 @@ mod tests {
     fn only_retained_positions_of_the_same_history_continue() {
         let mut recent = RecentBatches::new(Position { tag: 1, index: 10 });
         for tag in [1, 1, 5, 5] {
-            recent.push_batch(Batch { tag, reports: Vec::new() });
+            recent.push_batch(Batch { tag, ..Batch::default() });
         }
         recent.drop_batches_up_to(11);
         let cases = [

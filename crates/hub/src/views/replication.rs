@@ -8,13 +8,15 @@ use std::time::Duration;
 use zoweave_protocol::collections::{Entry, HashMap};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::session_log::{MAX_CLAIM_COUNT, SessionEntry, SessionReport};
-use zoweave_protocol::wire::feed::Batch;
+use zoweave_protocol::wire::feed::{Batch, LogRecord, Position};
 use zoweave_protocol::wire::split_into_batches;
 use zoweave_protocol::wire::view::ViewRequest;
-use zoweave_protocol::{AgentId, HubId, Instant, View};
+use zoweave_protocol::{AgentId, Digest, HubId, Instant, InvitationId, View};
+use zoweave_runtime::Store;
 use zoweave_runtime::store::CommitNumber;
 
 use super::member::Member;
+use super::records::{MAX_OWNER_BYTES, measure_record};
 use super::requests::Purpose;
 use super::rollback_guard::RollbackGuard;
 use super::subscribers::{Source, Subscriber};
@@ -40,8 +42,10 @@ pub struct BatchIndex(u64);
 /// Exists from the start of a view, and outlasts the view changes in which the process succeeds itself.
 pub(super) struct Primary {
     pub view: View,
-    /// The reports of `next_batch`, and when it is due.
+    /// The contents of `next_batch`, and when it is due.
     unwritten_reports: HashMap<AgentId, SessionReport>,
+    /// Each gets its version when it is written.
+    unwritten_records: HashMap<Digest, LogRecord>,
     next_batch: BatchIndex,
     batch_deadline: Option<Instant>,
     /// Oldest first.
@@ -129,6 +133,7 @@ impl Member {
         let primary = self.primary.get_or_insert_with(|| Primary {
             view,
             unwritten_reports: HashMap::default(),
+            unwritten_records: HashMap::default(),
             next_batch: BatchIndex::default(),
             batch_deadline: None,
             unconfirmed_batches: VecDeque::new(),
@@ -164,6 +169,38 @@ impl Member {
             }
         }
         Some(batch)
+    }
+
+    pub fn read_record(&self, store: &Store, key: Digest) -> Option<LogRecord> {
+        let unwritten =
+            self.primary.as_ref().and_then(|primary| primary.unwritten_records.get(&key));
+        unwritten.cloned().or_else(|| self.log.read_record(store, key))
+    }
+
+    /// Returns `None` unless this hub is the primary, and the record exists or is within the quotas.
+    pub fn write_record(
+        &mut self,
+        context: &Context,
+        key: Digest,
+        invitation: InvitationId,
+        value: Vec<u8>,
+    ) -> Option<BatchIndex> {
+        let owner = self.read_record(&context.io.store, key).map(|stored| stored.owner);
+        let record =
+            LogRecord { version: Position::default(), owner: owner.unwrap_or(invitation), value };
+        let (unwritten, stored) =
+            (&mut self.primary.as_mut()?.unwritten_records, &self.log.records);
+        if owner.is_none() {
+            let added = || unwritten.values().chain([&record]);
+            let added_bytes: u64 = added().map(measure_record).sum();
+            let owner_bytes: u64 =
+                added().filter(|other| other.owner == invitation).map(measure_record).sum();
+            (stored.total_bytes + added_bytes <= self.log.get_record_quota()
+                && stored.get_owner_bytes(invitation) + owner_bytes <= MAX_OWNER_BYTES)
+                .then_some(())?;
+        }
+        unwritten.insert(key, record);
+        self.schedule_batch(context.io.now.monotonic)
     }
 
     /// Returns the index of the batch, unless this hub is not the primary.
@@ -253,13 +290,18 @@ impl Member {
             std::mem::take(&mut primary.unwritten_reports).into_values().collect();
         reports.iter_mut().for_each(|report| report.entry.normalize_claims());
         let tag = leadership.view.number;
-        if reports.is_empty() {
-            self.log.append_batch(context.io, Batch { tag, reports: Vec::new() });
+        if reports.is_empty() && primary.unwritten_records.is_empty() {
+            self.log.append_batch(context.io, Batch { tag, ..Batch::default() });
         } else {
             guard.request_counter();
         }
         for reports in split_into_batches(reports) {
-            self.log.append_batch(context.io, Batch { tag, reports });
+            self.log.append_batch(context.io, Batch { tag, reports, records: Vec::new() });
+        }
+        for mut records in split_into_batches(primary.unwritten_records.drain(..)) {
+            let version = Position { tag, index: self.log.position().index + 1 };
+            records.iter_mut().for_each(|(_, record)| record.version = version);
+            self.log.append_batch(context.io, Batch { tag, reports: Vec::new(), records });
         }
         let (log_index, written_at) = (self.log.position().index, context.io.now.monotonic);
         leadership.record_write(context, log_index);

@@ -186,7 +186,7 @@ impl Member {
                 return;
             }
             FeedRequest::ListEntries { buckets } => Some(self.log.list_entries(&buckets)),
-            FeedRequest::ReadEntries { agents } => Some(self.log.read_entries(context.io, &agents)),
+            FeedRequest::ReadEntries { keys } => Some(self.log.read_entries(context.io, &keys)),
             FeedRequest::Open { .. } | FeedRequest::Close => None,
         };
         // A page must follow every batch that it reflects.

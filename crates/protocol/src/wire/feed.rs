@@ -7,7 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use super::view::View;
 use crate::session_log::{SessionEntry, SessionReport};
-use crate::{AgentId, StateVersion};
+use crate::{AgentId, Digest, InvitationId, StateVersion};
+
+/// Keeps a page of a copy small.
+pub const MAX_RECORD_BYTES: usize = 64 << 10;
 
 /// The last batch that a log includes. The derived order depends on `tag` being the first field.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -25,11 +28,48 @@ pub struct LogState {
     pub is_dirty: bool,
 }
 
-/// The first batch of a view has no reports.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+/// The first batch of a view is empty.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
     pub tag: u64,
     pub reports: Vec<SessionReport>,
+    pub records: Vec<(Digest, LogRecord)>,
+}
+
+/// A value that the primary replaces whole. Its key is a digest of its kind and its name.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogRecord {
+    /// Of the batch that wrote it.
+    pub version: Position,
+    /// The home hub's invitation to which it is charged.
+    pub owner: InvitationId,
+    pub value: Vec<u8>,
+}
+
+/// A log has an entry for each agent and for each record.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum EntryKey {
+    Session(AgentId),
+    Record(Digest),
+}
+
+impl EntryKey {
+    pub fn bucket(self) -> u8 {
+        let (Self::Session(AgentId(bytes)) | Self::Record(Digest(bytes))) = self;
+        bytes[0]
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EntrySummary {
+    Session(SessionSummary),
+    Record(Position),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LogEntry {
+    Session(SessionEntry),
+    Record(LogRecord),
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -48,7 +88,7 @@ pub enum FeedRequest {
         buckets: Vec<u8>,
     },
     ReadEntries {
-        agents: Vec<AgentId>,
+        keys: Vec<EntryKey>,
     },
     Close,
 }
@@ -66,10 +106,10 @@ pub enum FeedReply {
     /// All entries of the first `bucket_count` requested buckets.
     EntryList {
         bucket_count: u16,
-        entries: Vec<(AgentId, SessionSummary)>,
+        entries: Vec<(EntryKey, EntrySummary)>,
     },
-    /// The entries of the first requested agents.
-    Entries(Vec<Option<SessionEntry>>),
+    /// The entries of the first requested keys.
+    Entries(Vec<Option<LogEntry>>),
     /// The source refuses or ends the feed.
     Closed,
 }
@@ -93,7 +133,7 @@ pub enum Comparison {
 }
 
 /// For each non-empty bucket, its number and the XOR of its summaries' digests. A bucket has the
-/// agents whose identifiers start with that byte.
+/// entries whose agent or record key starts with that byte.
 pub type BucketFingerprints = Vec<(u8, [u8; 16])>;
 
 /// Each report has a new version, so two entries of an agent with equal summaries cover the same claims.

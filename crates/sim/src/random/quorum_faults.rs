@@ -94,8 +94,8 @@ impl Driver {
         self.set_filter(FilterKey::Copies, move |_, _, frame| {
             let Frame::View(ViewFrame { body, .. }) = frame else { return FrameAction::Deliver };
             match body {
-                ViewBody::FeedRequest(FeedRequest::ReadEntries { agents })
-                    if agents.len() <= min_agent_count =>
+                ViewBody::FeedRequest(FeedRequest::ReadEntries { keys })
+                    if keys.len() <= min_agent_count =>
                 {
                     return FrameAction::Hold;
                 }

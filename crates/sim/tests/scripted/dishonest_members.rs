@@ -8,7 +8,7 @@ use zoweave_hub::{StoredHead, read_log_heads};
 use zoweave_protocol::federation::FederationChange;
 use zoweave_protocol::session_log::{LoggedClaim, SessionEntry, SessionReport};
 use zoweave_protocol::wire::ViewFrame;
-use zoweave_protocol::wire::feed::{FeedReply, FeedRequest, LogState, Position};
+use zoweave_protocol::wire::feed::{EntryKey, FeedReply, FeedRequest, LogState, Position};
 use zoweave_protocol::wire::view::{ViewBody, ViewReply, ViewRequest};
 use zoweave_protocol::{AgentId, Frame, HubId, Timestamp, View};
 use zoweave_sim::{FrameAction, Host, Options, Simulation, StopKind};
@@ -211,7 +211,7 @@ fn group_serves_after_requests_with_extreme_values() {
                     state: LogState { position: Position { tag, index }, is_dirty },
                 },
                 FeedRequest::ListEntries { buckets: vec![u8::MAX; 1000] },
-                FeedRequest::ReadEntries { agents: vec![AgentId::MAX; 1000] },
+                FeedRequest::ReadEntries { keys: vec![EntryKey::Session(AgentId::MAX); 1000] },
                 FeedRequest::Acknowledge { index, is_installed: true },
             ];
             bodies.extend(feed_requests.map(ViewBody::FeedRequest));
