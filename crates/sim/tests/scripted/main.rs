@@ -20,6 +20,7 @@ mod message_cost;
 mod messaging;
 mod placement;
 mod quorum_log;
+mod register;
 mod relay;
 mod rollbacks;
 mod round_trips;
