@@ -260,7 +260,7 @@ impl Member {
         }
         loop {
             self.catch_up.send_fetches(context, &mut self.replica, &self.downloads);
-            if context.io.budget.has_spent_share(PULLING) {
+            if context.io.budget.has_spent_half(PULLING) {
                 self.pulls_resume_at = Some(now);
                 return;
             }

@@ -92,6 +92,14 @@ impl StepBudget {
         self.job_costs.iter().any(|&(charged, cost)| charged == job && cost >= share)
     }
 
+    /// As [`Self::has_spent_share`], but `job` may also spend as much as all others have. It then keeps
+    /// half of a busy process's time, where its share of each long step would be a tenth.
+    pub fn has_spent_half(&self, job: Job) -> bool {
+        self.has_spent_share(job)
+            && (self.job_costs.iter())
+                .any(|&(charged, cost)| charged == job && cost + cost >= self.total_cost)
+    }
+
     pub fn has_deferred_job(&self) -> bool {
         self.has_deferred_job
     }
@@ -112,6 +120,18 @@ mod tests {
 
     fn count_admitted(budget: &mut StepBudget, job: Job) -> usize {
         (0..100_000).take_while(|_| budget.try_charge(job, Cost::of_signatures(1))).count()
+    }
+
+    #[test]
+    fn job_may_spend_as_much_as_the_others() {
+        for (other_count, expected_count) in [(0, 25), (150, 150)] {
+            let (mut budget, job) = (StepBudget::default(), Job("pulls"));
+            budget.charge(Job("other"), Cost::of_signatures(other_count));
+            while !budget.has_spent_half(job) {
+                budget.charge(job, Cost::of_signatures(1));
+            }
+            assert_eq!(budget.total_cost(), Cost::of_signatures(other_count + expected_count));
+        }
     }
 
     #[test]

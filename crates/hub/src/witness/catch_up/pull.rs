@@ -127,7 +127,7 @@ impl Pull {
         let mut agent_count = 0;
         let mut start = Bound::Unbounded;
         while agent_count < MAX_ROUND_ENTRY_COUNT
-            && !context.io.budget.has_spent_share(PULLING)
+            && !context.io.budget.has_spent_half(PULLING)
             && let Some((&bucket, &summary)) =
                 (self.pending_buckets.range((start, Bound::Unbounded)))
                     .find(|(bucket, _)| !claims.contains(bucket))
