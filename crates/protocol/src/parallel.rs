@@ -5,7 +5,7 @@
 //! core, and a caller that only waited would be slower than one without workers.
 
 use std::hash::Hash;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -14,12 +14,15 @@ use crate::collections::{Cache, HashMap};
 /// A smaller batch takes under 3 ms at 40 µs per item, and runs on the calling thread. A process
 /// that never sees a larger one starts no thread pool.
 const MIN_PARALLEL_ITEM_COUNT: usize = 64;
+/// Applies instead once the pool exists.
+const MIN_LATER_ITEM_COUNT: usize = 16;
 /// Waking a worker costs about as much as one item.
-const MIN_ITEMS_PER_THREAD: usize = 16;
+const MIN_ITEMS_PER_THREAD: usize = 8;
 /// How long callers work alone after a batch that the workers made slower.
 const WORKER_SUSPENSION: Duration = Duration::from_secs(1);
 
 static SUSPENDED_AT: Mutex<Option<Instant>> = Mutex::new(None);
+static MIN_ITEM_COUNT: AtomicUsize = AtomicUsize::new(MIN_PARALLEL_ITEM_COUNT);
 static HAS_USED_WORKERS: AtomicBool = AtomicBool::new(false);
 
 /// Applies a pure `function` that takes tens of microseconds to each item, and keeps their order.
@@ -99,11 +102,12 @@ pub fn run_on_used_workers(function: fn()) {
 
 /// Counts the threads besides the caller's that `item_count` items are worth.
 fn count_workers(item_count: usize) -> usize {
-    if item_count < MIN_PARALLEL_ITEM_COUNT
+    if item_count < MIN_ITEM_COUNT.load(Ordering::Relaxed)
         || lock_suspension().is_some_and(|time| time.elapsed() < WORKER_SUSPENSION)
     {
         return 0;
     }
+    MIN_ITEM_COUNT.store(MIN_LATER_ITEM_COUNT, Ordering::Relaxed);
     HAS_USED_WORKERS.store(true, Ordering::Relaxed);
     rayon::current_num_threads().min(item_count / MIN_ITEMS_PER_THREAD) - 1
 }
