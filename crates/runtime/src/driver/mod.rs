@@ -5,7 +5,9 @@
 
 mod clock;
 mod handle;
+mod load;
 mod pause_detector;
+mod placement;
 mod worker_pool;
 
 use std::future::pending;
@@ -23,7 +25,9 @@ use zoweave_protocol::{Instant, SigningKey};
 use self::clock::Clock;
 use self::handle::Requests;
 pub use self::handle::{Handle, RequestError};
+use self::load::LoadController;
 use self::pause_detector::PauseDetector;
+use self::placement::Placement;
 use self::worker_pool::WorkerPool;
 use crate::allocator::release_small_block_pages;
 use crate::config::CommonConfig;
@@ -85,6 +89,8 @@ pub struct Driver<M: Machine> {
     network: Network,
     listener: Option<LinkListener>,
     pause_detector: Option<PauseDetector>,
+    load: LoadController,
+    placement: Placement,
     requests: Requests<M::Command, M::Reply>,
     worker_pool: WorkerPool,
     writer: Writer,
@@ -129,6 +135,8 @@ impl<M: Machine> Driver<M> {
             network: Network::new(client_key),
             pause_detector: listener.is_some().then(PauseDetector::start),
             listener: listener.transpose()?,
+            load: LoadController::new(),
+            placement: Placement::default(),
             requests: Requests::new(),
             worker_pool: WorkerPool::new(),
             writer_status: writer.subscribe(),
@@ -163,7 +171,8 @@ impl<M: Machine> Driver<M> {
     {
         let (stop_sender, stop_receiver) = oneshot::channel::<()>();
         // Waking a task costs no system call, whereas waking the runtime's main future does.
-        let mut task = JoinSet::from_iter([self.run_and_stop(stop_receiver.map(drop))]);
+        let run = self.placement.clone().run_future(self.run_and_stop(stop_receiver.map(drop)));
+        let mut task = JoinSet::from_iter([run]);
         let forward_signal = stop_signal.map(|()| drop(stop_sender)).then(|()| pending());
         let result = tokio::select! {
             Some(result) = task.join_next() => result,
@@ -211,6 +220,7 @@ impl<M: Machine> Driver<M> {
             if self.runner.is_stopped() {
                 return Ok(());
             }
+            self.wait_for_step_interval().await?;
             if self.has_work() {
                 // Link and HTTP tasks share this thread.
                 tokio::task::yield_now().await;
@@ -226,6 +236,30 @@ impl<M: Machine> Driver<M> {
                 () = &mut timer => {}
             }
         }
+    }
+
+    /// Lets inputs accumulate while cores are scarce, unless the last step has left work to the next.
+    async fn wait_for_step_interval(&mut self) -> Result<(), StoreError> {
+        let io = self.runner.io();
+        let end = io.now.monotonic + self.load.step_interval();
+        if self.backlog_since.is_some() || io.budget.has_deferred_job() {
+            return Ok(());
+        }
+        if end > self.clock.read_monotonic_time() && load::knob("SLEEP", 0.0) == 1.0 {
+            tokio::task::yield_now().await;
+            std::thread::sleep(end.duration_since(self.clock.read_monotonic_time()));
+            tokio::task::yield_now().await;
+        }
+        while self.clock.read_monotonic_time() < end {
+            let awaits_writer = self.runner.has_held_output();
+            tokio::select! {
+                () = tokio::time::sleep_until(self.clock.convert_deadline(end)) => {}
+                _ = self.writer_status.changed(), if awaits_writer => {}
+            }
+            self.restart_if_suspended()?;
+            self.release_durable_outputs()?;
+        }
+        Ok(())
     }
 
     fn has_work(&self) -> bool {
@@ -298,6 +332,8 @@ impl<M: Machine> Driver<M> {
     }
 
     fn run_due_maintenance(&mut self) {
+        self.load.measure_load();
+        self.placement.set_dedicated(self.load.needs_dedicated_thread());
         let now = self.clock.read_monotonic_time();
         if now >= self.maintenance_deadline {
             self.maintenance_deadline = now + MAINTENANCE_INTERVAL;

@@ -1,0 +1,119 @@
+//! Adapts the driver to its thread's load and to the competition for cores.
+//!
+//! A lightly loaded process is left alone. journal/several-cores.md has the measurements.
+
+use std::thread::ThreadId;
+use std::time::{Duration, Instant};
+
+use rustix::time::{ClockId, clock_gettime};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// A thread that runs steps and I/O for this share of the time gives the steps to a thread of their own.
+const MIN_SHARE_TO_SPLIT: f64 = 0.6;
+/// The steps return once they have taken less than this share for [`MIN_SPLIT_DURATION`].
+const MIN_SHARE_WHILE_SPLIT: f64 = 0.25;
+const MIN_SPLIT_DURATION: Duration = Duration::from_secs(1);
+/// Larger batches would save a thread that runs for less than this share of the time too little.
+const MIN_SHARE_TO_PACE: f64 = 0.1;
+/// Cores are scarce if a runnable thread waits for one for this share of the time.
+const MIN_WAIT_SHARE_TO_PACE: f64 = 0.2;
+/// What one sample adds to the step interval, or removes from it.
+const STEP_INTERVAL_CHANGE: Duration = Duration::from_millis(1);
+/// A message passes about a dozen steps before its handler starts.
+const MAX_STEP_INTERVAL: Duration = Duration::from_millis(10);
+
+pub fn knob(name: &str, default: f64) -> f64 {
+    std::env::var(name).map_or(default, |v| v.parse().unwrap())
+}
+
+pub struct LoadController {
+    has_several_cores: bool,
+    last_reading: ThreadTimes,
+    /// How much longer the steps keep their own thread without load.
+    split_duration: Duration,
+    step_interval: Duration,
+}
+
+struct ThreadTimes {
+    thread: ThreadId,
+    read_at: Instant,
+    run_time: Duration,
+    /// The time in the kernel's run queue. A lightly loaded thread does not read it.
+    wait_time: Option<Duration>,
+}
+
+/// The shares of `duration` for which a thread ran, and waited for a core.
+#[derive(Clone, Copy)]
+struct Sample {
+    duration: Duration,
+    run_share: f64,
+    wait_share: f64,
+}
+
+impl LoadController {
+    pub fn new() -> Self {
+        Self {
+            has_several_cores: std::thread::available_parallelism().is_ok_and(|n| n.get() > 1),
+            last_reading: ThreadTimes::read(),
+            split_duration: Duration::ZERO,
+            step_interval: Duration::ZERO,
+        }
+    }
+
+    pub fn needs_dedicated_thread(&self) -> bool {
+        !self.split_duration.is_zero()
+    }
+
+    /// The least time between the starts of two steps. Without it, processes that share too few
+    /// cores spend them on small batches, and starve the busiest one.
+    pub fn step_interval(&self) -> Duration {
+        self.step_interval
+    }
+
+    /// Samples the calling thread, at most once per [`SAMPLE_INTERVAL`].
+    pub fn measure_load(&mut self) {
+        if self.last_reading.read_at.elapsed() < SAMPLE_INTERVAL {
+            return;
+        }
+        let previous = std::mem::replace(&mut self.last_reading, ThreadTimes::read());
+        let reading = &mut self.last_reading;
+        let duration = reading.read_at - previous.read_at;
+        if reading.thread != previous.thread {
+            return;
+        }
+        let run_share = (reading.run_time - previous.run_time).div_duration_f64(duration);
+        reading.wait_time = (run_share >= MIN_SHARE_TO_PACE).then(read_wait_time).flatten();
+        let wait_time = reading.wait_time.zip(previous.wait_time).map(|(new, old)| new - old);
+        let wait_share = wait_time.unwrap_or_default().div_duration_f64(duration);
+        self.record_sample(Sample { duration, run_share, wait_share });
+    }
+
+    fn record_sample(&mut self, Sample { duration, run_share, wait_share }: Sample) {
+        let min_share =
+            if self.needs_dedicated_thread() { knob("S2", MIN_SHARE_WHILE_SPLIT) } else { knob("S1", MIN_SHARE_TO_SPLIT) };
+        self.split_duration = match self.has_several_cores && run_share >= min_share {
+            true => MIN_SPLIT_DURATION,
+            false => self.split_duration.saturating_sub(duration),
+        };
+        self.step_interval = if wait_share >= knob("W", MIN_WAIT_SHARE_TO_PACE) {
+            (self.step_interval + STEP_INTERVAL_CHANGE).min(MAX_STEP_INTERVAL.mul_f64(knob("M", 1.0)))
+        } else {
+            let sample_count = duration.div_duration_f64(SAMPLE_INTERVAL);
+            self.step_interval.saturating_sub(STEP_INTERVAL_CHANGE.mul_f64(sample_count))
+        };
+    }
+}
+
+impl ThreadTimes {
+    fn read() -> Self {
+        let run_time = clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default();
+        let thread = std::thread::current().id();
+        Self { thread, read_at: Instant::now(), run_time, wait_time: None }
+    }
+}
+
+/// Returns `None` on a kernel without scheduler statistics, where steps are then never paced.
+fn read_wait_time() -> Option<Duration> {
+    let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+    statistics.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
+}
