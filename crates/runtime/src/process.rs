@@ -19,7 +19,7 @@ pub fn disable_core_dumps() -> io::Result<()> {
 }
 
 /// Builds the single-threaded runtime that the machine, its first links and the HTTP server share,
-/// so that a request reaches the machine without waking another thread.
+/// so that a request reaches the machine without waking another thread. A busy machine leaves it.
 pub fn build_runtime() -> io::Result<tokio::runtime::Runtime> {
     /// How many link and HTTP tasks may run between two steps of the machine.
     const TASKS_PER_STEP: u32 = 512;

@@ -22,10 +22,6 @@ const STEP_INTERVAL_CHANGE: Duration = Duration::from_millis(1);
 /// A message passes about a dozen steps before its handler starts.
 const MAX_STEP_INTERVAL: Duration = Duration::from_millis(10);
 
-pub fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |v| v.parse().unwrap())
-}
-
 pub struct LoadController {
     has_several_cores: bool,
     last_reading: ThreadTimes,
@@ -90,13 +86,13 @@ impl LoadController {
 
     fn record_sample(&mut self, Sample { duration, run_share, wait_share }: Sample) {
         let min_share =
-            if self.needs_dedicated_thread() { knob("S2", MIN_SHARE_WHILE_SPLIT) } else { knob("S1", MIN_SHARE_TO_SPLIT) };
+            if self.needs_dedicated_thread() { MIN_SHARE_WHILE_SPLIT } else { MIN_SHARE_TO_SPLIT };
         self.split_duration = match self.has_several_cores && run_share >= min_share {
             true => MIN_SPLIT_DURATION,
             false => self.split_duration.saturating_sub(duration),
         };
-        self.step_interval = if wait_share >= knob("W", MIN_WAIT_SHARE_TO_PACE) {
-            (self.step_interval + STEP_INTERVAL_CHANGE).min(MAX_STEP_INTERVAL.mul_f64(knob("M", 1.0)))
+        self.step_interval = if wait_share >= MIN_WAIT_SHARE_TO_PACE {
+            (self.step_interval + STEP_INTERVAL_CHANGE).min(MAX_STEP_INTERVAL)
         } else {
             let sample_count = duration.div_duration_f64(SAMPLE_INTERVAL);
             self.step_interval.saturating_sub(STEP_INTERVAL_CHANGE.mul_f64(sample_count))
@@ -116,4 +112,46 @@ impl ThreadTimes {
 fn read_wait_time() -> Option<Duration> {
     let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
     statistics.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn record_samples(load: &mut LoadController, count: usize, run_share: f64, wait_share: f64) {
+        for _ in 0..count {
+            load.record_sample(Sample { duration: SAMPLE_INTERVAL, run_share, wait_share });
+        }
+    }
+
+    #[test]
+    fn steps_keep_their_own_thread_until_a_second_of_light_load() {
+        let mut load = LoadController { has_several_cores: true, ..LoadController::new() };
+        let phases =
+            [(50, 0.5, false), (1, 0.6, true), (50, 0.3, true), (9, 0.2, true), (1, 0.2, false)];
+        for (count, run_share, expected) in phases {
+            record_samples(&mut load, count, run_share, 0.0);
+            assert_eq!(load.needs_dedicated_thread(), expected, "{count} samples of {run_share}");
+        }
+        load.has_several_cores = false;
+        record_samples(&mut load, 1, 1.0, 0.0);
+        assert!(!load.needs_dedicated_thread());
+    }
+
+    #[test]
+    fn steps_are_paced_only_while_the_thread_waits_for_a_core() {
+        let mut load = LoadController::new();
+        for (count, wait_share, expected_ms) in
+            [(50, 0.1, 0), (3, 0.2, 3), (50, 0.5, 10), (4, 0.1, 6)]
+        {
+            record_samples(&mut load, count, 0.5, wait_share);
+            assert_eq!(load.step_interval(), Duration::from_millis(expected_ms));
+        }
+        load.record_sample(Sample {
+            duration: Duration::from_secs(1),
+            run_share: 0.0,
+            wait_share: 0.0,
+        });
+        assert_eq!(load.step_interval(), Duration::ZERO);
+    }
 }

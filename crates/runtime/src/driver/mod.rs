@@ -1,7 +1,7 @@
 //! Runs a machine on real sockets, clocks and disks.
 //!
 //! Each iteration takes everything that has arrived, up to fixed limits, and runs one step. Batches
-//! therefore grow with the load, and nothing waits for a batch to fill.
+//! therefore grow with the load. Only while cores are scarce does a step wait for further inputs.
 
 mod clock;
 mod handle;
@@ -222,7 +222,7 @@ impl<M: Machine> Driver<M> {
             }
             self.wait_for_step_interval().await?;
             if self.has_work() {
-                // Link and HTTP tasks share this thread.
+                // Link and HTTP tasks may share this thread.
                 tokio::task::yield_now().await;
                 continue;
             }
@@ -244,11 +244,6 @@ impl<M: Machine> Driver<M> {
         let end = io.now.monotonic + self.load.step_interval();
         if self.backlog_since.is_some() || io.budget.has_deferred_job() {
             return Ok(());
-        }
-        if end > self.clock.read_monotonic_time() && load::knob("SLEEP", 0.0) == 1.0 {
-            tokio::task::yield_now().await;
-            std::thread::sleep(end.duration_since(self.clock.read_monotonic_time()));
-            tokio::task::yield_now().await;
         }
         while self.clock.read_monotonic_time() < end {
             let awaits_writer = self.runner.has_held_output();

@@ -22,7 +22,7 @@ pub struct Placement {
 }
 
 impl Placement {
-    pub fn is_dedicated(&self) -> bool {
+    fn is_dedicated(&self) -> bool {
         self.is_dedicated.load(Ordering::Relaxed)
     }
 
@@ -70,5 +70,45 @@ impl Placement {
             poll => poll.map(Some),
         })
         .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::time::Duration;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn future_moves_both_ways_and_blocks_no_task_from_its_own_thread() {
+        let (placement, runtime_thread) = (Placement::default(), std::thread::current().id());
+        let future = placement.clone().run_future(async move {
+            for is_dedicated in [true, false, true] {
+                placement.set_dedicated(is_dedicated);
+                tokio::time::sleep(Duration::from_millis(1)).await;
+                tokio::task::yield_now().await;
+                assert_eq!(std::thread::current().id() != runtime_thread, is_dedicated);
+            }
+            let (sender, receiver) = mpsc::channel();
+            tokio::spawn(async move { sender.send(std::thread::current().id()) });
+            receiver.recv_timeout(Duration::from_mins(1))
+        });
+        assert_eq!(future.await, Ok(runtime_thread));
+    }
+
+    #[tokio::test]
+    async fn aborting_the_task_drops_the_future_on_its_own_thread() {
+        let (placement, (sender, mut threads)) =
+            (Placement::default(), tokio::sync::mpsc::unbounded_channel());
+        let task = tokio::spawn(placement.clone().run_future(async move {
+            placement.set_dedicated(true);
+            tokio::task::yield_now().await;
+            sender.send(std::thread::current().id()).unwrap();
+            std::future::pending::<()>().await;
+        }));
+        assert_ne!(threads.recv().await.unwrap(), std::thread::current().id());
+        task.abort();
+        assert_eq!(threads.recv().await, None);
     }
 }
