@@ -92,21 +92,27 @@ impl Stream {
         Some(Self { view, target, position, install: Some(install), is_acknowledgement_due: false })
     }
 
-    /// Returns `None` if the batch is invalid, or exceeds the quota.
-    fn apply_batch(
+    /// Returns `None` if a batch is invalid, or exceeds the quota.
+    fn apply_batches(
         &mut self,
         io: &mut Io<Reply>,
         log: &mut SessionLog,
-        batch: Batch,
+        batches: Vec<Batch>,
     ) -> Option<()> {
-        let position = Position { tag: batch.tag, index: self.position.index.checked_add(1)? };
-        let is_expected = (self.position.tag..=self.target.position.tag).contains(&batch.tag)
-            && (self.view.is_some() || position <= self.target.position);
-        (is_expected && log.admits_batch(&batch)).then_some(())?;
+        let mut position = self.position;
+        for batch in &batches {
+            let has_expected_tag = (position.tag..=self.target.position.tag).contains(&batch.tag);
+            position = Position { tag: batch.tag, index: position.index.checked_add(1)? };
+            let is_expected =
+                has_expected_tag && (self.view.is_some() || position <= self.target.position);
+            (is_expected && log.admits_batch(batch)).then_some(())?;
+        }
         (self.position, self.is_acknowledgement_due) = (position, true);
         match &self.install {
-            Some(Install::Copy(copy)) => log.apply_batch(io, &batch, |key| copy.has_copied(key)),
-            _ => log.append_batch(io, batch),
+            Some(Install::Copy(copy)) => {
+                log.apply_batches(io, &batches, |key| copy.has_copied(key))
+            }
+            _ => log.append_batches(io, batches),
         }
         self.advance_install(io, log)
     }
@@ -230,8 +236,12 @@ impl Member {
             }
             (Phase::Open(stream), FeedReply::Batches { first_index, batches, common_index }) => {
                 (first_index.checked_sub(1) == Some(stream.position.index)).then_some(())?;
-                for batch in batches {
-                    stream.apply_batch(context.io, &mut self.log, batch)?;
+                // An install ends at a certain batch.
+                let mut batches = batches.into_iter();
+                while batches.len() > 0 {
+                    let count = if stream.install.is_some() { 1 } else { batches.len() };
+                    let next_batches = batches.by_ref().take(count).collect();
+                    stream.apply_batches(context.io, &mut self.log, next_batches)?;
                 }
                 self.log.recent.drop_batches_up_to(common_index);
                 self.record_report_arrival(context, feed.source);

@@ -3,7 +3,7 @@
 //! An entry is a head row, which is also kept in memory, and one row for the claims of each report.
 //! So a report costs two writes and no read.
 
-use std::collections::BTreeMap;
+use std::borrow::Cow;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -14,14 +14,14 @@ use zoweave_protocol::wire::feed::{
     MAX_RECORD_BYTES, Position, SessionSummary,
 };
 use zoweave_protocol::wire::view::Trust;
-use zoweave_protocol::{AgentId, Digest, HubId, Instant, Timestamp, codec};
+use zoweave_protocol::{AgentId, Digest, HubId, Instant, Timestamp};
 use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::store::{Account, AccountKind};
 use zoweave_runtime::{Io, Store, Table};
 
+use super::heads::{Head, HeadIndex, ScanCursor, hash_summary};
 use super::recent_batches::RecentBatches;
 use super::records::{RECORDS, RecordIndex};
-use super::stored_logs::StoredHead;
 use crate::relay::Quotas;
 use crate::{Context, Reply, table_ids};
 
@@ -51,22 +51,6 @@ pub(super) struct Header {
     pub sole_holder: Option<HubId>,
 }
 
-#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
-pub(super) struct Head {
-    summary: SessionSummary,
-    horizon: Timestamp,
-    claim_count: u32,
-    next_row_number: u64,
-    /// At most the expiry in the key of the first claim row.
-    earliest_expiry: Timestamp,
-}
-
-impl Head {
-    pub fn describe(&self) -> StoredHead {
-        StoredHead { summary: self.summary, horizon: self.horizon, claim_count: self.claim_count }
-    }
-}
-
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct ClaimRow {
     pub claims: Vec<LoggedClaim>,
@@ -86,11 +70,12 @@ pub(super) struct SessionLog {
     written_tag: Option<u64>,
     /// The batches that led to the position. There are none while the log is dirty.
     pub recent: RecentBatches,
-    heads: BTreeMap<AgentId, Head>,
+    heads: HeadIndex,
     pub records: RecordIndex,
+    /// By bucket, the XOR of the digests of all summaries.
     fingerprints: [u128; 256],
     next_scan_time: Instant,
-    scan_cursor: AgentId,
+    scan_cursor: ScanCursor,
 }
 
 pub(super) fn summarize_entry(entry: &SessionEntry) -> SessionSummary {
@@ -117,11 +102,11 @@ impl SessionLog {
             is_trusted: mutation::is_removed(Rule::StartClearsTrust),
             written_tag: None,
             recent: RecentBatches::new(header.state.position),
-            heads: BTreeMap::new(),
+            heads: HeadIndex::new(),
             records: RecordIndex::default(),
             fingerprints: [0; 256],
             next_scan_time: Instant(0),
-            scan_cursor: AgentId::MIN,
+            scan_cursor: ScanCursor::default(),
         };
         for ((_, agent), head) in store.scan_prefix(&HEADS, &home, usize::MAX) {
             log.index_head(agent, Some(head));
@@ -181,27 +166,39 @@ impl SessionLog {
 
     /// The log must be clean.
     pub fn append_batch(&mut self, io: &mut Io<Reply>, batch: Batch) {
-        self.apply_batch(io, &batch, |_| true);
-        self.header.state.position = Position { tag: batch.tag, index: self.position().index + 1 };
-        io.store.put(&HEADERS, &self.home, &self.header);
-        self.recent.push_batch(batch);
+        self.append_batches(io, vec![batch]);
     }
 
-    /// Changes the entries that `is_selected` accepts, and not the position.
-    pub fn apply_batch(
+    pub fn append_batches(&mut self, io: &mut Io<Reply>, batches: Vec<Batch>) {
+        self.apply_batches(io, &batches, |_| true);
+        for batch in batches {
+            let index = self.position().index + 1;
+            self.header.state.position = Position { tag: batch.tag, index };
+            self.recent.push_batch(batch);
+        }
+        io.store.put(&HEADERS, &self.home, &self.header);
+    }
+
+    /// Changes the entries that `is_selected` accepts, and not the position. An agent's reports are
+    /// merged first, so that they share their rows.
+    pub fn apply_batches(
         &mut self,
         io: &mut Io<Reply>,
-        batch: &Batch,
+        batches: &[Batch],
         is_selected: impl Fn(EntryKey) -> bool,
     ) {
-        for report in
-            batch.reports.iter().filter(|report| is_selected(EntryKey::Session(report.agent)))
-        {
-            self.extend_entry(io, report.agent, &report.entry);
+        let mut reports = Vec::from_iter(batches.iter().flat_map(|batch| &batch.reports));
+        reports.retain(|report| is_selected(EntryKey::Session(report.agent)));
+        if batches.len() > 1 {
+            reports.sort_unstable_by_key(|report| report.agent);
         }
-        for (key, record) in
-            batch.records.iter().filter(|(key, _)| is_selected(EntryKey::Record(*key)))
-        {
+        for reports in reports.chunk_by(|first, second| first.agent == second.agent) {
+            let mut entry = Cow::Borrowed(&reports[0].entry);
+            reports[1..].iter().for_each(|report| entry.to_mut().merge(report.entry.clone()));
+            self.extend_entry(io, reports[0].agent, &entry);
+        }
+        let records = batches.iter().flat_map(|batch| &batch.records);
+        for (key, record) in records.filter(|(key, _)| is_selected(EntryKey::Record(*key))) {
             self.write_record(io, *key, Some(record));
         }
     }
@@ -229,7 +226,8 @@ impl SessionLog {
     /// Deletes every entry. Returns false if the step's budget ends first.
     pub fn clear(&mut self, io: &mut Io<Reply>) -> bool {
         loop {
-            let agents = self.heads.keys().map(|&agent| EntryKey::Session(agent));
+            let head = self.heads.find_head(ScanCursor::default(), |_| true);
+            let agents = head.into_iter().map(|(agent, ..)| EntryKey::Session(agent));
             let records =
                 self.records.list_versions(Digest::MIN).map(|(key, _)| EntryKey::Record(key));
             let Some(key) = agents.chain(records).next() else { return true };
@@ -266,11 +264,11 @@ impl SessionLog {
         let mut first = AgentId::MIN;
         first.0[0] = bucket;
         let is_in_bucket = move |(key, _): &(EntryKey, _)| key.bucket() == bucket;
-        let sessions = (self.heads.range(first..))
-            .map(|(&agent, head)| (EntryKey::Session(agent), EntrySummary::Session(head.summary)));
+        let sessions = (self.heads.list_summaries(bucket))
+            .map(|(agent, summary)| (EntryKey::Session(agent), EntrySummary::Session(summary)));
         let records = (self.records.list_versions(Digest(first.0)))
             .map(|(key, version)| (EntryKey::Record(key), EntrySummary::Record(version)));
-        sessions.take_while(is_in_bucket).chain(records.take_while(is_in_bucket))
+        sessions.chain(records.take_while(is_in_bucket))
     }
 
     pub fn find_summary(&self, key: EntryKey) -> Option<EntrySummary> {
@@ -386,16 +384,16 @@ impl SessionLog {
 
     /// Whether another member may write to the entry of `agent`.
     fn admits_agent(&self, agent: AgentId) -> bool {
-        self.admits_entry_count(self.heads.len()) || self.heads.contains_key(&agent)
+        self.admits_entry_count(self.heads.head_count()) || self.heads.get_head(agent).is_some()
     }
 
     pub fn get_summary(&self, agent: AgentId) -> Option<SessionSummary> {
-        self.heads.get(&agent).map(|head| head.summary)
+        self.heads.get_head(agent).map(|head| head.summary)
     }
 
     pub fn read_entry(&self, io: &mut Io<Reply>, agent: AgentId) -> Option<SessionEntry> {
-        let head = self.heads.get(&agent)?;
-        let rows = self.scan_claims(io, agent, head, usize::MAX);
+        let head = self.heads.get_head(agent)?;
+        let rows = self.scan_claims(io, agent, &head, usize::MAX);
         let claims = rows.into_iter().flat_map(|(_, row)| row.claims).collect();
         let SessionSummary { version, mail_fence } = head.summary;
         Some(SessionEntry {
@@ -409,7 +407,7 @@ impl SessionLog {
 
     /// Merges `entry` into the agent's. Over a limit, the earliest claims give way to the horizon.
     pub fn extend_entry(&mut self, io: &mut Io<Reply>, agent: AgentId, entry: &SessionEntry) {
-        let mut head = self.heads.get(&agent).copied().unwrap_or_default();
+        let mut head = self.heads.get_head(agent).unwrap_or_default();
         head.summary.version = head.summary.version.max(entry.version);
         head.summary.mail_fence = head.summary.mail_fence.max(entry.mail_fence);
         head.horizon = head.horizon.max(entry.horizon);
@@ -470,7 +468,7 @@ impl SessionLog {
             EntryKey::Session(agent) => agent,
             EntryKey::Record(key) => return self.write_record(io, key, None),
         };
-        if let Some(mut head) = self.heads.get(&agent).copied() {
+        if let Some(mut head) = self.heads.get_head(agent) {
             self.drop_claims(io, agent, &mut head, |_, _, _| true);
             self.write_head(io, agent, None);
         }
@@ -482,12 +480,12 @@ impl SessionLog {
         let run_time = io.clock.run_time();
         let expired_until = io.clock.steady_time() - context.config.settings.max_clock_skew;
         while self.next_scan_time <= io.now.monotonic {
-            let Some((&agent, &(mut head))) = (self.heads.range(self.scan_cursor..))
-                .skip_while(|(agent, _)| **agent == self.scan_cursor)
-                .find(|(_, head)| head.claim_count > 0 && head.earliest_expiry <= expired_until)
+            let is_due =
+                |head: &Head| head.claim_count > 0 && head.earliest_expiry <= expired_until;
+            let Some((agent, mut head, cursor)) = self.heads.find_head(self.scan_cursor, is_due)
             else {
                 self.next_scan_time = io.now.monotonic + EXPIRY_SCAN_INTERVAL;
-                self.scan_cursor = AgentId::MIN;
+                self.scan_cursor = ScanCursor::default();
                 break;
             };
             if !io.budget.try_charge(LOG_JOB, Cost::of_rows(1)) {
@@ -497,9 +495,9 @@ impl SessionLog {
                 expiry <= expired_until && row.retention_deadline <= run_time
             });
             self.write_head(io, agent, Some(head));
-            self.scan_cursor = agent;
+            self.scan_cursor = cursor;
         }
-        (!self.heads.is_empty()).then_some(self.next_scan_time)
+        (self.heads.head_count() > 0).then_some(self.next_scan_time)
     }
 
     /// Returns how many claims an entry that has `stored_count` may have after it gets `claims`.
@@ -571,22 +569,14 @@ impl SessionLog {
     }
 
     fn index_head(&mut self, agent: AgentId, head: Option<Head>) {
-        let previous = match head {
-            Some(head) => self.heads.insert(agent, head),
-            None => self.heads.remove(&agent),
+        self.fingerprints[usize::from(agent.0[0])] ^= match head {
+            Some(head) => self.heads.insert_head(agent, head),
+            None => self.heads.remove_head(agent),
         };
-        let summaries = [previous, head].map(|head| head.map(|head| head.summary));
-        if summaries[0] == summaries[1] {
-            return;
-        }
-        for summary in summaries.into_iter().flatten() {
-            self.toggle_fingerprint(agent.0[0], &(agent, summary));
-        }
     }
 
     fn toggle_fingerprint(&mut self, bucket: u8, summary: &impl Serialize) {
-        let digest = Digest::hash_bytes(&codec::encode(summary));
         self.fingerprints[usize::from(bucket)] ^=
-            u128::from_le_bytes(std::array::from_fn(|index| digest.0[index]));
+            u128::from_le_bytes(hash_summary(summary, &mut Vec::new()));
     }
 }

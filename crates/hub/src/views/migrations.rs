@@ -9,7 +9,8 @@ use zoweave_protocol::{AgentId, HubId, Timestamp, View};
 use zoweave_runtime::Table;
 use zoweave_runtime::store::{Account, AccountKind, Migration};
 
-use super::log::{CLAIMS, HEADERS, HEADS, Head, Header, build_account, measure_claims};
+use super::heads::Head;
+use super::log::{CLAIMS, HEADERS, HEADS, Header, build_account, measure_claims};
 use super::voter::VOTES;
 use crate::relay::Quotas;
 use crate::table_ids;

@@ -22,6 +22,7 @@
 mod failure_detector;
 mod feed;
 mod group_losses;
+mod heads;
 mod log;
 mod log_copy;
 mod measurement;
