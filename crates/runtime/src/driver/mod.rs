@@ -31,6 +31,7 @@ use self::placement::Placement;
 use self::worker_pool::WorkerPool;
 use crate::allocator::release_small_block_pages;
 use crate::config::CommonConfig;
+use crate::descriptors::DescriptorBudget;
 use crate::machine::{Input, Machine, Output, Runner, Step};
 use crate::network::{LinkListener, MAX_INVITATION_BUFFER_BYTES, Network};
 use crate::random::Generator;
@@ -56,8 +57,9 @@ const FINAL_DELIVERY_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct DriverOptions {
     pub data_directory: PathBuf,
     pub migrations: &'static [Migration],
-    /// A hub's key and the socket on which it accepts links. The key also identifies its dials.
+    /// A hub's or replica's key and the socket on which it accepts links. The key also identifies its dials.
     pub server: Option<(SigningKey, TcpListener)>,
+    pub descriptor_budget: DescriptorBudget,
     pub clock_offset_file: Option<PathBuf>,
     /// [`SUSPENSION_THRESHOLD`], except in tests.
     pub suspension_threshold: Duration,
@@ -69,6 +71,7 @@ impl DriverOptions {
             data_directory,
             migrations: &[],
             server: None,
+            descriptor_budget: DescriptorBudget::for_hub(),
             clock_offset_file: None,
             suspension_threshold: SUSPENSION_THRESHOLD,
         }
@@ -132,7 +135,7 @@ impl<M: Machine> Driver<M> {
             runner,
             config,
             clock,
-            network: Network::new(client_key),
+            network: Network::new(client_key, options.descriptor_budget),
             pause_detector: listener.is_some().then(PauseDetector::start),
             listener: listener.transpose()?,
             load: LoadController::new(),

@@ -43,6 +43,11 @@ pub trait Machine {
 
     /// Returns whether the graceful stop that [`Input::Stop`] requested is complete.
     fn is_stopped(&self) -> bool;
+
+    /// Returns whether the machine has ended without a request. Its held outputs are discarded.
+    fn has_exited(&self) -> bool {
+        false
+    }
 }
 
 /// One connection. A newer connection has a larger id, and a process never reuses one.
@@ -174,7 +179,10 @@ pub struct Io<R> {
     durable_outputs: Vec<Output<R>>,
     /// Outputs in release order, each with the commit that it waits for.
     held_outputs: VecDeque<(CommitNumber, Vec<Output<R>>)>,
+    /// The highest commit that has been both synced and replicated.
     durable_commit: CommitNumber,
+    synced_commit: CommitNumber,
+    replicated_commit: CommitNumber,
     /// The commit whose sync causes a step.
     step_commit: Option<CommitNumber>,
     /// The first step that waited for a sync since `durable_commit` advanced.
@@ -187,6 +195,8 @@ impl<R> Io<R> {
             now,
             held_outputs: VecDeque::new(),
             durable_commit: store.last_commit(),
+            synced_commit: store.last_commit(),
+            replicated_commit: CommitNumber::MAX,
             step_commit: None,
             sync_awaited_since: None,
             clock: ExpiryClock::load(&store, now),
@@ -219,6 +229,11 @@ impl<R> Io<R> {
             transit,
         });
         link
+    }
+
+    /// Returns the id of the newest link, dialed or accepted.
+    pub fn last_link(&self) -> LinkId {
+        self.last_link
     }
 
     /// Makes the accepted `link` a tunnel to `address`. All tunnels of one `account` share `rate`,
@@ -279,6 +294,23 @@ impl<R> Io<R> {
 
     pub fn is_durable(&self, commit: CommitNumber) -> bool {
         commit <= self.durable_commit
+    }
+
+    /// Returns whether `commit` is on this process's disk, whether or not it is replicated.
+    pub fn is_synced(&self, commit: CommitNumber) -> bool {
+        commit <= self.synced_commit
+    }
+
+    /// Returns the encoded writes of this step, which must make no further ones.
+    pub fn encode_commit(&mut self) -> bytes::Bytes {
+        self.clock.save_run_time(&mut self.store);
+        self.store.encode_writes()
+    }
+
+    /// Keeps the commits after `commit` from becoming durable, until a call with a higher one.
+    pub fn set_replicated_commit(&mut self, commit: CommitNumber) {
+        self.replicated_commit = commit;
+        self.advance_durable_commit();
     }
 
     /// Replies once the writes of this step and all earlier steps are durable.
@@ -346,6 +378,18 @@ impl<R> Io<R> {
             .chain(held_outputs)
             .chain(self.durable_outputs.drain(..))
             .collect()
+    }
+
+    fn advance_durable_commit(&mut self) {
+        let commit = self.synced_commit.min(self.replicated_commit);
+        if commit > self.durable_commit {
+            (self.durable_commit, self.sync_awaited_since) = (commit, None);
+        }
+    }
+
+    fn release_held_outputs(&mut self) -> impl Iterator<Item = Output<R>> {
+        let count = self.held_outputs.partition_point(|(commit, _)| *commit <= self.durable_commit);
+        self.held_outputs.drain(..count).flat_map(|(_, outputs)| outputs)
     }
 
     fn hold_outputs(&mut self, commit: CommitNumber, mut outputs: Vec<Output<R>>) {

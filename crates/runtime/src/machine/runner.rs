@@ -64,6 +64,7 @@ impl<M: Machine> Runner<M> {
         rng: impl Into<Generator>,
     ) -> Step<M::Reply> {
         self.io.held_outputs.clear();
+        self.io.set_replicated_commit(CommitNumber::MAX);
         self.io.sync_awaited_since = None;
         self.io.peer_capabilities.clear();
         self.live_links.clear();
@@ -129,13 +130,12 @@ impl<M: Machine> Runner<M> {
         self.finish_step()
     }
 
-    /// Records that all batches up to `commit` are durable, and returns the outputs this releases.
+    /// Records that all batches up to `commit` are synced, and returns the outputs this releases.
     #[must_use]
     pub fn mark_durable(&mut self, commit: CommitNumber) -> Vec<Output<M::Reply>> {
-        self.io.sync_awaited_since.take_if(|_| commit > self.io.durable_commit);
-        self.io.durable_commit = self.io.durable_commit.max(commit);
-        let count = self.io.held_outputs.partition_point(|(awaited, _)| *awaited <= commit);
-        self.io.held_outputs.drain(..count).flat_map(|(_, outputs)| outputs).collect()
+        self.io.synced_commit = self.io.synced_commit.max(commit);
+        self.io.advance_durable_commit();
+        self.io.release_held_outputs().collect()
     }
 
     /// Returns whether an output is held. Otherwise unsynced batches can wait for a later sync.
@@ -170,9 +170,10 @@ impl<M: Machine> Runner<M> {
         is_due.then(|| self.io.now.monotonic + Duration::from_micros(1))
     }
 
-    /// Returns whether the machine has stopped and all its outputs are released.
+    /// Returns whether the machine has exited, or has stopped and all its outputs are released.
     pub fn is_stopped(&self) -> bool {
-        self.is_stop_requested && self.machine.is_stopped() && !self.has_held_output()
+        self.machine.has_exited()
+            || (self.is_stop_requested && self.machine.is_stopped() && !self.has_held_output())
     }
 
     pub fn machine(&self) -> &M {
@@ -207,6 +208,8 @@ impl<M: Machine> Runner<M> {
                 _ => {}
             }
         }
+        // What a replica's acknowledgement has released precedes this step's outputs.
+        outputs.extend(self.io.release_held_outputs());
         self.io.clock.save_run_time(&mut self.io.store);
         let batch = self.io.store.take_batch();
         let last_commit = self.io.store.last_commit();
@@ -214,6 +217,9 @@ impl<M: Machine> Runner<M> {
             outputs.append(&mut durable_outputs);
         } else if !durable_outputs.is_empty() {
             self.io.hold_outputs(last_commit, durable_outputs);
+        }
+        if self.machine.has_exited() {
+            self.io.held_outputs.clear();
         }
         let since = self.io.sync_awaited_since.unwrap_or(self.io.now.monotonic);
         self.io.sync_awaited_since = self.is_waiting_for_sync().then_some(since);

@@ -53,7 +53,8 @@ impl Metrics {
         metrics
     }
 
-    fn measure_process(config: &CommonConfig) -> Self {
+    /// Returns what does not come from the state machine.
+    pub fn measure_process(config: &CommonConfig) -> Self {
         let mut metrics = Self(Registry::with_prefix("zoweave"));
         let version = [(env!("CARGO_PKG_VERSION"), 1)];
         metrics.add_gauges("build_info", "The running version", "version", version);

@@ -75,7 +75,8 @@ mod tests {
         let socket = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
         let address = socket.local_addr().unwrap();
         let mut listener = LinkListener::new(socket, &SigningKey::from_seed([1; 32])).unwrap();
-        let (mut network, mut clients) = (Network::new(None), Vec::new());
+        let (mut network, mut clients) =
+            (Network::new(None, crate::descriptors::DescriptorBudget::for_node()), Vec::new());
         for (link, (invitation, byte_count)) in (0..).map(LinkId).zip(links) {
             clients.push(tokio::net::TcpStream::connect(address).await.unwrap());
             listener.wait_for_connection().await;

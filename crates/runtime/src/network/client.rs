@@ -6,6 +6,7 @@ use std::time::Duration;
 use zoweave_protocol::{Digest, Frame, PublicKey, SigningKey};
 
 use super::Network;
+use crate::descriptors::DescriptorBudget;
 use crate::{Input, LinkId};
 
 const LINK: LinkId = LinkId(1);
@@ -41,7 +42,7 @@ impl ClientLink {
         server_key: PublicKey,
         client_key: Option<SigningKey>,
     ) -> Result<Self, LinkClosed> {
-        let mut network = Network::new(client_key);
+        let mut network = Network::new(client_key, DescriptorBudget::for_node());
         network.dial(LINK, address.to_owned(), server_key, None);
         let mut link = Self { network, binding: None, frames: VecDeque::new(), error: None };
         while link.binding.is_none() {

@@ -94,12 +94,7 @@ struct Link {
 }
 
 impl Network {
-    pub fn new(client_key: Option<SigningKey>) -> Self {
-        let budget = if client_key.is_some() {
-            DescriptorBudget::for_hub()
-        } else {
-            DescriptorBudget::for_node()
-        };
+    pub fn new(client_key: Option<SigningKey>, budget: DescriptorBudget) -> Self {
         // The rest is for the evicted links.
         let max_links = budget.link_count - budget.link_count.div_ceil(16);
         Self {

@@ -71,6 +71,23 @@ impl Batch {
             .flat_map(|(start, (end, value))| [&self.bytes[start..end], value])
     }
 
+    pub(super) fn encode(&self) -> Bytes {
+        Vec::from_iter(self.iterate_parts()).concat().into()
+    }
+
+    /// Adds a write that another batch has encoded.
+    pub(super) fn append_encoded_write<'a>(&'a mut self, write: Write<'a>) -> Write<'a> {
+        self.append_key(|buffer| buffer.put_slice(write.key), write.value.is_some());
+        let Some(value) = write.value else { return write };
+        if value.as_slice().len() <= MAX_SMALL_VALUE_BYTES {
+            self.append_field(|buffer| buffer.put_slice(value.as_slice()));
+            return write;
+        }
+        self.append_large_value(value.to_bytes());
+        let value = self.large_values.last().map(|(_, value)| EncodedValue::Shared(value));
+        Write { value, ..write }
+    }
+
     pub(super) fn append_write(
         &mut self,
         encode_key: impl FnOnce(&mut Vec<u8>),

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use zoweave_protocol::codec;
 
-use super::{Key, Store, StoreError, Table, TableId};
+use super::{Direction, Key, Store, StoreError, Table, TableId};
 
 /// A row's value as of [`Store::get_deferred`]. It stays readable after the row is deleted.
 pub struct DeferredValue<V> {
@@ -18,6 +18,15 @@ pub struct DeferredValue<V> {
 pub(crate) enum ValueSource {
     Memory(Bytes),
     File { byte_count: usize, read: Box<dyn FnOnce() -> Result<Vec<u8>, StoreError> + Send> },
+}
+
+impl ValueSource {
+    pub(super) fn load(self) -> Result<Bytes, StoreError> {
+        match self {
+            Self::Memory(bytes) => Ok(bytes),
+            Self::File { read, .. } => read().map(Bytes::from),
+        }
+    }
 }
 
 impl Store {
@@ -34,7 +43,8 @@ impl Store {
 
     /// Returns the highest key of `table`, without reading its value.
     pub fn find_last_key<K: Key, V>(&self, table: &Table<K, V>) -> Option<K> {
-        let key = self.check_read(self.backend.find_last_key(table.encode_range(..)))??;
+        let keys = self.backend.scan_keys(table.encode_range(..), Direction::Descending, 1);
+        let key = self.check_read(keys)?.pop()?;
         self.check_decoded(table, K::decode_key(&mut &key[1..]))
     }
 }
@@ -50,12 +60,10 @@ impl<V: DeserializeOwned> DeferredValue<V> {
 
     /// It logs an error. The caller should then delete the row, so that backups succeed again.
     pub fn load(self) -> Result<V, StoreError> {
-        let bytes = match self.source {
-            ValueSource::Memory(bytes) => Ok(bytes),
-            ValueSource::File { read, .. } => read().map(Bytes::from),
-        };
-        bytes.and_then(|bytes| Ok(codec::decode_shared(&bytes)?)).inspect_err(|error| {
-            tracing::error!(table = %self.table_id, %error, "a stored payload is unreadable");
-        })
+        self.source.load().and_then(|bytes| Ok(codec::decode_shared(&bytes)?)).inspect_err(
+            |error| {
+                tracing::error!(table = %self.table_id, %error, "a stored payload is unreadable");
+            },
+        )
     }
 }

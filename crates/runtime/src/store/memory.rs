@@ -35,8 +35,8 @@ impl Snapshot {
     }
 
     fn apply_batch(&mut self, batch: &Batch) {
-        let bytes = Vec::from_iter(batch.iterate_parts()).concat();
-        let mut remainder = bytes.as_slice();
+        let bytes = batch.encode();
+        let mut remainder = &bytes[..];
         while let Some(write) = Write::decode(&mut remainder) {
             self.apply(write);
         }

@@ -11,6 +11,7 @@ mod key;
 mod ledger;
 pub mod memory;
 mod migration;
+mod replication;
 mod restore_mark;
 mod table;
 pub(crate) mod table_ids;
@@ -35,10 +36,11 @@ pub use self::ledger::{
 };
 pub use self::memory::{MemoryDisk, Snapshot};
 pub use self::migration::{Migration, MigrationBatch, Progress, migrate_store};
+pub use self::replication::{CopyCursor, MalformedWrites};
 pub use self::restore_mark::RestoreMark;
 pub(crate) use self::restore_mark::mark_copied_store;
 pub use self::table::Table;
-pub use self::table_ids::TableId;
+pub use self::table_ids::{REPLICA_MEMBERSHIP, REPLICA_POSITION, TableId};
 
 /// Counts the batches since a store was opened, from 1.
 pub type CommitNumber = u64;
@@ -84,8 +86,14 @@ pub(crate) trait Backend: Send {
         limit: usize,
     ) -> Result<Vec<Row>, StoreError>;
 
-    fn find_last_key(&self, range: KeyRange) -> Result<Option<Bytes>, StoreError> {
-        Ok(self.scan(range, Direction::Descending, 1)?.pop().map(|(key, _)| key))
+    /// As `scan`, without reading a value.
+    fn scan_keys(
+        &self,
+        range: KeyRange,
+        direction: Direction,
+        limit: usize,
+    ) -> Result<Vec<Bytes>, StoreError> {
+        Ok(self.scan(range, direction, limit)?.into_iter().map(|(key, _)| key).collect())
     }
 
     /// Makes `write` visible to reads.
@@ -174,11 +182,11 @@ impl Store {
         self.error.get()
     }
 
-    pub(crate) fn last_commit(&self) -> CommitNumber {
+    pub fn last_commit(&self) -> CommitNumber {
         self.last_commit
     }
 
-    pub(crate) fn has_writes(&self) -> bool {
+    pub fn has_writes(&self) -> bool {
         self.batch.write_count() > 0
     }
 

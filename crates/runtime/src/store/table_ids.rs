@@ -35,6 +35,8 @@ define_table_ids! {
     ALERT_INVITATIONS = 240,
     MIGRATION_PROGRESS = 250,
     LEDGER_USAGE = 251,
+    REPLICA_MEMBERSHIP = 248,
+    REPLICA_POSITION = 249,
 }
 
 impl TableId {

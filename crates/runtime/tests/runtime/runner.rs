@@ -51,3 +51,17 @@ fn failed_read_discards_the_step() {
     assert_eq!((step.batch, step.outputs), (None, Vec::new()));
     assert!(runner.io().store.error().is_some());
 }
+
+#[test]
+fn outputs_wait_for_both_the_sync_and_the_replicas() {
+    let mut disk = MemoryDisk::new();
+    let mut runner = start_runner(&mut disk);
+    runner.io_mut().set_replicated_commit(0);
+    for _ in 0..2 {
+        disk.write(run_command(&mut runner, increment_counter).batch.unwrap());
+    }
+    assert_eq!(runner.mark_durable(disk.sync_prefix(1)), []);
+    let step = run_command(&mut runner, |io, _| io.set_replicated_commit(2));
+    assert_eq!(step.outputs, [build_reply(1)]);
+    assert_eq!(runner.mark_durable(disk.sync()), [build_reply(2)]);
+}

@@ -20,7 +20,7 @@ pub const FORMAT_VERSION: u32 = 4;
 
 pub const MANIFEST_FILE: &str = "MANIFEST";
 /// The version has its own file so that a newer store is refused before anything is parsed.
-const FORMAT_FILE: &str = "FORMAT";
+pub const FORMAT_FILE: &str = "FORMAT";
 
 #[derive(Debug)]
 pub struct DataDirectory {

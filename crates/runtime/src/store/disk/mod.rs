@@ -22,6 +22,7 @@ mod memtable;
 mod merge;
 mod reader;
 mod recovery;
+mod replacement;
 mod run;
 mod segment;
 mod selection;
@@ -40,6 +41,7 @@ pub use self::backup::{CopySource, copy_store, mark_store_restored, verify_store
 pub use self::directory::{DataDirectory, FORMAT_VERSION};
 use self::file_system::LocalDirectory;
 pub use self::file_system::{FileSystem, OpenMode, StoreFile};
+pub use self::replacement::{REPLACED_DIRECTORY, replace_store};
 pub use self::tasks::{Executor, StoreTask, WriterStatus};
 pub use self::threads::DISK_FULL_RETRY_INTERVAL;
 use self::threads::StoreThreads;

@@ -139,12 +139,16 @@ impl Backend for Reader {
         Ok(rows)
     }
 
-    fn find_last_key(&self, range: KeyRange) -> Result<Option<Bytes>, StoreError> {
-        let (mut rows, _) =
-            self.layers.lock().scan(&range, Direction::Descending, 1, |_, value| {
-                Ok((!matches!(value, Value::Deleted)).then(Bytes::new))
-            })?;
-        Ok(rows.pop().map(|(key, _)| key))
+    fn scan_keys(
+        &self,
+        range: KeyRange,
+        direction: Direction,
+        limit: usize,
+    ) -> Result<Vec<Bytes>, StoreError> {
+        let (rows, _) = self.layers.lock().scan(&range, direction, limit, |_, value| {
+            Ok((!matches!(value, Value::Deleted)).then(Bytes::new))
+        })?;
+        Ok(rows.into_iter().map(|(key, _)| key).collect())
     }
 
     fn apply(&mut self, write: Write) {

@@ -3,6 +3,7 @@
 mod faults;
 mod migration;
 mod model;
+mod replication;
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::PermissionsExt;
