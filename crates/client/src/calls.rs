@@ -15,6 +15,21 @@ impl Client {
         self.get("/v1/status").await
     }
 
+    /// Returns the node's replicas, as the responding one sees them.
+    pub async fn get_replicas(&self) -> Result<ReplicationStatus> {
+        self.get("/v1/replicas").await
+    }
+
+    /// Returns once the standbys have the changes of the active replica's secrets directory.
+    pub async fn reload_replicas(&self) -> Result<ReplicationStatus> {
+        self.post("/v1/replicas/reload", &(), 0).await
+    }
+
+    /// Makes the replica active although it may lack commits. That counts as a restore.
+    pub async fn promote_replica(&self) -> Result<ReplicationStatus> {
+        self.post("/v1/replicas/promote", &(), 0).await
+    }
+
     /// Creates the agent unless it exists, and waits up to `wait` until it is attached.
     pub async fn create_agent(&self, name: &Name, wait: Duration) -> Result<AgentInfo> {
         self.post_and_wait("/v1/agents", &CreateAgentRequest { name: name.clone() }, wait).await

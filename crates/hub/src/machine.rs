@@ -168,6 +168,7 @@ impl Components {
                 frame,
                 |context| build_report(context, &self.witness, &self.views, &self.relay),
             ),
+            Frame::Replica(_) => context.io.close(link),
             Frame::Tunnel(frame) => context.handle_tunnel_frame(link, frame),
             Frame::Register(frame) => {
                 self.registers.handle_frame(context, &self.views, &self.sessions, link, frame)

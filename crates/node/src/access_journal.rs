@@ -14,7 +14,7 @@ use zoweave_runtime::files;
 use crate::api::Tokens;
 
 /// One [`AccessEntry`] per line, in JSON.
-const FILE_NAME: &str = "access.journal";
+pub(crate) const FILE_NAME: &str = "access.journal";
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AccessEntry {

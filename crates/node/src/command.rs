@@ -52,6 +52,7 @@ define_union! {
         Directory(DirectoryCommand),
         Events(EventsCommand),
         Monitoring(MonitoringCommand),
+        Replica(ReplicaCommand),
         WithToken(TokenCommand),
     }
 }
@@ -94,6 +95,7 @@ define_union! {
         Events(EventsResponse),
         Statistics(Box<NodeStatistics>),
         Alerts(Vec<NumberedAlert>),
+        Replication(ReplicationStatus),
     }
 }
 
@@ -103,6 +105,15 @@ pub struct TokenCommand {
     pub token_digest: Digest,
     pub is_default_token: bool,
     pub command: Box<Command>,
+}
+
+impl Command {
+    pub(crate) fn strip_token(&self) -> &Self {
+        match self {
+            Self::WithToken(call) => &call.command,
+            command => command,
+        }
+    }
 }
 
 impl<T: Into<Reply>> From<Result<T, ApiError>> for Reply {
@@ -250,4 +261,14 @@ pub enum MonitoringCommand {
     WaitForFederation { known_version: u32 },
     /// [`Reply::Alerts`], with the next alerts for the webhook.
     ReadUndeliveredAlerts { last_delivered: Option<u64> },
+}
+
+/// Each has the reply [`Reply::Replication`].
+#[derive(Debug, Clone, Copy)]
+pub enum ReplicaCommand {
+    GetStatus,
+    /// Answered once the standbys have the secrets directory, and the register has its list of replicas.
+    Reload,
+    /// Takes the next term without comparing commits. Answered once this replica is active.
+    Promote,
 }

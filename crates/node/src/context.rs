@@ -19,7 +19,9 @@ use zoweave_runtime::machine::Io;
 use crate::access_journal::{AccessJournal, MemoryJournal};
 use crate::contacts::AccessRules;
 use crate::event_log::EventLog;
+use crate::identity::keys::Secrets;
 use crate::keyring::{KeyringStorage, list_default_hubs};
+use crate::replication::ReplicaConfig;
 use crate::statistics::NodeCounters;
 use crate::{Event, Reply};
 
@@ -45,6 +47,8 @@ pub struct NodeConfig {
     pub capabilities: Capabilities,
     /// Set if the process is the active one of several replicas.
     pub active_term: Option<ActiveTerm>,
+    /// Present if the node has standbys, or is one.
+    pub replica: Option<ReplicaConfig>,
 }
 
 impl NodeConfig {
@@ -65,7 +69,16 @@ impl NodeConfig {
             inbox_capacity: DEFAULT_INBOX_CAPACITY,
             capabilities: Capabilities::SUPPORTED,
             active_term: None,
+            replica: None,
         }
+    }
+
+    /// Returns the newest invitation of [`Self::read_default_hub`].
+    pub(crate) fn read_current_invitation(&self) -> Invitation {
+        let secrets = Secrets::load(self);
+        let mut invitations = secrets.invitations().iter();
+        let newest = invitations.rfind(|invitation| invitation.hub == secrets.default_hub());
+        newest.unwrap_or(&self.invitation).clone()
     }
 
     /// Returns the inviting hub, or the hub to which all agents have moved since.

@@ -22,6 +22,7 @@ mod messaging;
 mod migrations;
 mod pins;
 pub mod register;
+pub mod replication;
 pub mod server;
 pub mod statistics;
 mod table_ids;
@@ -30,9 +31,9 @@ pub use command::{Command, Reply};
 pub use context::NodeConfig;
 pub use identity::keys::{StoredKeys, has_own_logs, read_log, read_stored_keys};
 pub use identity_info::describe_identity;
-pub use machine::Node;
 pub use messaging::read_claims;
 pub use migrations::MIGRATIONS;
+pub use replication::Node;
 
 use context::Context;
 use event::Event;

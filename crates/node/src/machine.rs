@@ -1,8 +1,8 @@
-//! The node's state machine: routes inputs and events to its components.
+//! The state machine that runs a node's agents: routes inputs and events to its components.
 
 use zoweave_protocol::wire::lookup::RegistrationPage;
 use zoweave_protocol::wire::{LookupFrame, SessionFrame};
-use zoweave_protocol::{Frame, Instant};
+use zoweave_protocol::{AlertKind, Frame, Instant};
 use zoweave_runtime::machine::{Input, Io, LinkId, Machine, RequestId};
 
 use crate::agents::{self, AgentCommands};
@@ -20,7 +20,7 @@ use crate::statistics::NodeStatistics;
 use crate::{Command, Context, Event, NodeConfig, Reply};
 
 /// Holds agents' keys, outbox and inbox. [`Machine`] gives the call order.
-pub struct Node {
+pub(crate) struct ActiveNode {
     shared: SharedState,
     components: Components,
 }
@@ -38,7 +38,13 @@ struct Components {
     hub_counters: HubCounters,
 }
 
-impl Machine for Node {
+impl ActiveNode {
+    pub fn raise_alert(&mut self, io: &mut Io<Reply>, kind: AlertKind, detail: String) {
+        self.shared.create_context(io).raise_alert(kind, None, detail);
+    }
+}
+
+impl Machine for ActiveNode {
     type Config = NodeConfig;
     type Command = Command;
     type Reply = Reply;
@@ -199,9 +205,11 @@ impl Components {
             Frame::Relay(frame) => {
                 self.pass_to_messaging(context, MessagingInput::Frame(link, frame))
             }
-            Frame::Group(_) | Frame::View(_) | Frame::DuplicateHub(_) | Frame::Register(_) => {
-                context.io.close(link)
-            }
+            Frame::Group(_)
+            | Frame::View(_)
+            | Frame::DuplicateHub(_)
+            | Frame::Replica(_)
+            | Frame::Register(_) => context.io.close(link),
         }
     }
 
@@ -254,6 +262,9 @@ impl Components {
                     request,
                     command,
                 );
+            }
+            Command::Replica(command) => {
+                context.io.reply(request, crate::replication::answer_unreplicated(command))
             }
             Command::Monitoring(MonitoringCommand::GetStatistics) => {
                 let statistics = NodeStatistics {

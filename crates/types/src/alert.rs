@@ -54,10 +54,12 @@ pub enum AlertKind {
     HubRestored,
     /// A hub has served another hub's agents for a long time.
     Failover,
+    /// Another replica of a node has become the active one.
+    Takeover,
 }
 
 impl AlertKind {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::Duplicity,
         Self::Clone,
         Self::Rollback,
@@ -71,6 +73,7 @@ impl AlertKind {
         Self::ColdStart,
         Self::HubRestored,
         Self::Failover,
+        Self::Takeover,
     ];
 
     pub fn as_str(self) -> &'static str {
@@ -88,6 +91,7 @@ impl AlertKind {
             Self::ColdStart => "cold_start",
             Self::HubRestored => "hub_restored",
             Self::Failover => "failover",
+            Self::Takeover => "takeover",
         }
     }
 
@@ -118,6 +122,9 @@ impl AlertKind {
             }
             Self::Failover => {
                 "ask the absent hub's operator to restore it; its agents stop once their notices expire"
+            }
+            Self::Takeover => {
+                "start or replace the former active replica; see docs/runbooks/replicas.md"
             }
             Self::ColdStart => {
                 "none unless the hubs were restored; then see docs/runbooks/restore.md"

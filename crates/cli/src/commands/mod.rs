@@ -23,6 +23,7 @@ mod node;
 mod payload;
 mod receive;
 mod recovery_progress;
+mod replica;
 mod resolve;
 mod secret_file;
 mod send;

@@ -5,13 +5,14 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use zoweave_client::types::{AgentInfo, AgentState, NodeStatus};
+use zoweave_client::types::{AgentInfo, AgentState, NodeStatus, ReplicaRole};
 use zoweave_node::keyring::FileKeyring;
 use zoweave_node::server::{NodeDirectory, run_node};
 use zoweave_runtime::{config, files, http};
 
 use super::backup::{BackupArguments, Owner, RestoreArguments};
 use super::recovery_progress::wait_for_node;
+use super::replica::format_replicas;
 use super::server::RunArguments;
 use crate::output::{Output, format_table};
 
@@ -35,6 +36,9 @@ pub enum NodeCommand {
     },
     /// Copy the rotation secret to a file, to back it up or to keep it off the host
     ExportSecret(super::secret_file::ExportArguments),
+    /// Add, list and remove standbys on other machines
+    #[command(subcommand)]
+    Replica(super::replica::ReplicaCommand),
     /// Print the default API token, or create and revoke others
     Token(super::token::TokenArguments),
 }
@@ -72,7 +76,8 @@ impl NodeCommand {
                 let stop_signal = arguments.set_up_process(&directory.common)?;
                 Ok(run_node(directory, stop_signal).await?)
             }
-            Self::ExportSecret(arguments) => arguments.run(output),
+            Self::ExportSecret(arguments) => arguments.run(output).await,
+            Self::Replica(command) => command.run(output).await,
             Self::Token(arguments) => arguments.run(output).await,
             Self::Status { directory, wait } => {
                 print_status(&NodeDirectory::load(&directory)?, wait, output).await
@@ -113,7 +118,12 @@ async fn restore_node(arguments: RestoreArguments, output: Output) -> Result<()>
         &directory.common.data_directory,
         output,
     )?;
-    if arguments.should_wait() {
+    if directory.has_replicas()? {
+        eprintln!(
+            "It will join the active replica, and drop this data. To run the agents on it instead, \
+             stop all other replicas, and use `zoweave node replica promote`."
+        );
+    } else if arguments.should_wait() {
         print_status(&directory, true, output).await?;
         let agents = directory.create_client()?.list_agents().await?;
         let is_recovered =
@@ -125,12 +135,20 @@ async fn restore_node(arguments: RestoreArguments, output: Output) -> Result<()>
 }
 
 async fn print_status(directory: &NodeDirectory, should_wait: bool, output: Output) -> Result<()> {
+    let mut replicas_text = String::new();
+    if directory.has_replicas()? && !should_wait {
+        let replicas = directory.create_client()?.get_replicas().await?;
+        if replicas.role != ReplicaRole::Active {
+            return output.print(&replicas, format_replicas(&replicas));
+        }
+        replicas_text = format!("\n\n{}", format_replicas(&replicas));
+    }
     let status = if should_wait {
         wait_for_node(directory).await?
     } else {
         directory.create_client()?.get_status().await?
     };
-    output.print(&status, format_status(&status))?;
+    output.print(&status, format_status(&status) + &replicas_text)?;
     let blocked_states = [AgentState::Conflict, AgentState::NeedsSecret];
     let blocked_count: u64 =
         blocked_states.iter().filter_map(|state| status.agent_counts.get(state)).sum();

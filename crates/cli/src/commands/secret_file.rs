@@ -12,6 +12,7 @@ use zoweave_node::server::NodeDirectory;
 use zoweave_protocol::RotationSecret;
 use zoweave_runtime::{files, process};
 
+use super::replica::{replicate_secrets, require_active_replica};
 use crate::output::Output;
 
 /// How age's binary and armored files start.
@@ -65,8 +66,11 @@ impl SecretArguments {
 }
 
 impl ExportArguments {
-    pub fn run(self, output: Output) -> Result<()> {
+    pub async fn run(self, output: Output) -> Result<()> {
         let directory = NodeDirectory::load(&self.directory)?;
+        if self.remove {
+            require_active_replica(&directory).await?;
+        }
         let load_source = || SecretFile::load(&directory.rotation_secret_path(), None);
         load_source()?;
         let passphrase = self.encrypt.then(|| self.read_new_passphrase()).transpose()?;
@@ -80,6 +84,7 @@ impl ExportArguments {
             keyring
                 .remove_secrets(&export.secrets)
                 .context("cannot remove the node's secret; export it again, to a new file")?;
+            replicate_secrets(&directory).await?;
             text += " The node no longer has it, so back that file up.";
         }
         output

@@ -9,6 +9,7 @@ use zoweave_node::server::NodeDirectory;
 use zoweave_protocol::Name;
 use zoweave_runtime::http::format_local_url;
 
+use super::replica::{replicate_secrets, require_active_replica};
 use crate::output::{Output, format_optional, format_rows, quote_shell_word};
 
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -48,9 +49,14 @@ impl TokenArguments {
             });
             return output.print(&infos, format_rows(["NAME", "AGENT"], rows));
         }
+        let is_change = self.revoke.is_some() || self.create.is_some() || self.reset;
+        if is_change {
+            require_active_replica(&directory).await?;
+        }
         if let Some(name) = self.revoke {
             tokens.revoke_token(name.clone())?;
             announce_revocation(&directory).await?;
+            replicate_secrets(&directory).await?;
             return output.print(&json!({ "revoked": name }), format_args!("Revoked {name}."));
         }
         let token = match self.create {
@@ -60,6 +66,9 @@ impl TokenArguments {
         };
         if self.reset {
             announce_revocation(&directory).await?;
+        }
+        if is_change {
+            replicate_secrets(&directory).await?;
         }
         let url = format_local_url(directory.listen);
         let [quoted_url, quoted_token] = [&url, &token].map(|word| quote_shell_word(word));

@@ -16,6 +16,7 @@ mod keripy;
 mod local_api;
 mod manual_setup;
 mod markdown_links;
+mod replicas;
 mod storage_faults;
 mod support;
 mod traffic;

@@ -29,14 +29,19 @@ impl Traffic {
         Self { agents: [first.clone(), second.clone()], streams: streams.collect(), is_stopping }
     }
 
-    /// Checks that each message was processed once and in order, that its sender saw `delivered`,
-    /// and that neither node raised an alert.
+    /// As [`Self::stop_and_verify_messages`], and checks that neither node raised an alert.
     pub async fn stop_and_verify(self) {
-        self.is_stopping.send_replace(true);
-        self.streams.join_all().await;
-        for agent in &self.agents {
+        let agents = self.agents.clone();
+        self.stop_and_verify_messages().await;
+        for agent in &agents {
             assert_eq!(list_node_alerts(agent.client()).await, []);
         }
+    }
+
+    /// Checks that each message was processed once and in order, and that its sender saw `delivered`.
+    pub async fn stop_and_verify_messages(self) {
+        self.is_stopping.send_replace(true);
+        self.streams.join_all().await;
     }
 }
 

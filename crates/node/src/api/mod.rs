@@ -9,6 +9,7 @@ mod large_bodies;
 mod response;
 mod routes;
 mod signer;
+mod terms;
 mod tokens;
 
 use std::sync::Arc;
@@ -23,6 +24,10 @@ use zoweave_client::types::{ApiError, ErrorCode};
 pub(crate) use self::large_bodies::take_reservation;
 use self::response::{HttpError, Json};
 pub use self::routes::build_openapi;
+pub(crate) use self::terms::RequestTerm;
+pub(crate) use self::tokens::{
+    DEFAULT_TOKEN_FILE, FileVersion, NAMED_TOKEN_DIRECTORY, read_file_version,
+};
 pub use self::tokens::{TokenError, TokenInfo, Tokens};
 use crate::{Command, Reply};
 

@@ -21,8 +21,8 @@ use crate::Command;
 use crate::access_journal::{AccessChange, AccessEntry, append_entries};
 use crate::command::TokenCommand;
 
-const DEFAULT_TOKEN_FILE: &str = "api.token";
-const NAMED_TOKEN_DIRECTORY: &str = "tokens";
+pub(crate) const DEFAULT_TOKEN_FILE: &str = "api.token";
+pub(crate) const NAMED_TOKEN_DIRECTORY: &str = "tokens";
 const TOKEN_FILE_VERSION: u32 = 1;
 /// A revoked token's file is renamed to `DIGEST.revoked`, which needs no disk space, until the journal has
 /// the revocation.
@@ -62,8 +62,8 @@ pub(super) struct BearerToken {
     verification: Mutex<Option<(FileVersion, TokenInfo)>>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct FileVersion {
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct FileVersion {
     inode: u64,
     /// In seconds and nanoseconds.
     change_time: (i64, i64),
@@ -280,7 +280,7 @@ fn remove_token_file(path: &Path) -> io::Result<()> {
 }
 
 /// Returns `None` if the file is unreadable or younger than [`TIMESTAMP_RESOLUTION`].
-fn read_file_version(path: &Path) -> Option<FileVersion> {
+pub(crate) fn read_file_version(path: &Path) -> Option<FileVersion> {
     let metadata = fs::metadata(path).ok()?;
     let change_time = (metadata.ctime(), metadata.ctime_nsec());
     (metadata.modified().ok()?.elapsed().ok()? > TIMESTAMP_RESOLUTION)

@@ -1019,7 +1019,7 @@ fn needs_verified_token(command: &Command) -> bool {
             !matches!(command, TasksCommand::Open(_) | TasksCommand::AcknowledgeEntries(_))
         }
         Command::Events(_) | Command::WithToken(_) => true,
-        Command::Pins(_) | Command::Monitoring(_) => false,
+        Command::Pins(_) | Command::Monitoring(_) | Command::Replica(_) => false,
     }
 }
 

@@ -17,9 +17,9 @@ pub const SECRET_FILE_NAME: &str = "rotation.secret";
 /// One [`JournalEntry`] per line, in JSON.
 pub const JOURNAL_FILE_NAME: &str = "rotation.journal";
 /// The journal's revocations, in the same format. Unlike the other entries, they determine no event.
-const REVOCATION_FILE_NAME: &str = "revocation.journal";
+pub const REVOCATION_FILE_NAME: &str = "revocation.journal";
 /// The owner tags of the secrets that were taken off the host, in JSON.
-const EXPORTED_TAGS_FILE_NAME: &str = "rotation.tags";
+pub const EXPORTED_TAGS_FILE_NAME: &str = "rotation.tags";
 
 #[derive(Debug)]
 pub struct FileKeyring {

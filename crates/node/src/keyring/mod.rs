@@ -10,6 +10,7 @@ use std::sync::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::{AgentId, HubId, Invitation, OwnerTag, RotationSecret};
 
+pub(crate) use self::file::{EXPORTED_TAGS_FILE_NAME, REVOCATION_FILE_NAME};
 pub use self::file::{
     FileKeyring, JOURNAL_FILE_NAME, SECRET_FILE_NAME, format_secrets, parse_secrets,
 };
@@ -115,6 +116,8 @@ pub enum Change {
 pub enum KeyringError {
     #[error("cannot access {}: {error}", path.display())]
     Io { path: std::path::PathBuf, error: std::io::Error },
+    #[error("cannot send the change to the standbys: {0}")]
+    Replication(std::io::Error),
     #[error("line {line_number} of the rotation secret is not 64 hexadecimal digits")]
     MalformedSecret { line_number: usize },
     #[error("{} has changed since it was read", path.display())]

@@ -16,14 +16,17 @@ use crate::access_journal::FileJournal;
 use crate::api::Tokens;
 use crate::keyring::{FileKeyring, KeyringStorage, SECRET_FILE_NAME};
 
-const INVITATION_FILE: &str = "invitation";
+pub(super) const INVITATION_FILE: &str = "invitation";
 
 /// The loaded `node.toml`.
 #[derive(Debug, Clone)]
 pub struct NodeDirectory {
     pub listen: SocketAddr,
     pub agents_per_link: NonZeroUsize,
+    /// Where a replica accepts the others' links, if not as its listed address implies.
+    pub replica_listen: Option<SocketAddr>,
     pub common: CommonConfig,
+    pub(super) config_path: PathBuf,
 }
 
 impl NodeDirectory {
@@ -60,11 +63,14 @@ impl NodeDirectory {
     }
 
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let mut file = ConfigFile::load(&path.join(Self::CONFIG_FILE))?;
+        let config_path = path.join(Self::CONFIG_FILE);
+        let mut file = ConfigFile::load(&config_path)?;
         let directory = Self {
             listen: file.take_required("listen")?,
             agents_per_link: file.take_optional("agents_per_link")?.unwrap_or(NonZeroUsize::MAX),
+            replica_listen: file.take_optional("replica_listen")?,
             common: CommonConfig::take_from(&mut file)?,
+            config_path,
         };
         file.reject_unknown_keys()?;
         Ok(directory)

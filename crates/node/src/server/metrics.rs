@@ -1,12 +1,12 @@
 //! A node's Prometheus metrics. docs/monitoring.md lists them.
 
 use axum::http::StatusCode;
-use zoweave_client::types::NodeStatus;
+use zoweave_client::types::{NodeStatus, ReplicaRole, ReplicationStatus};
 use zoweave_runtime::config::CommonConfig;
 use zoweave_runtime::monitoring::Metrics;
 use zoweave_runtime::{Handle, RequestError};
 
-use crate::command::{IdentityCommand, MonitoringCommand};
+use crate::command::{IdentityCommand, MonitoringCommand, ReplicaCommand};
 use crate::statistics::NodeStatistics;
 use crate::{Command, Reply};
 
@@ -17,13 +17,24 @@ pub(super) async fn collect_metrics(
     let replies = tokio::try_join!(
         node.request(IdentityCommand::GetStatus.into()),
         node.request(MonitoringCommand::GetStatistics.into()),
+        node.request(ReplicaCommand::GetStatus.into()),
     );
     match replies {
-        Ok((Reply::Status(status), Reply::Statistics(statistics))) => {
+        Ok((
+            Reply::Status(status),
+            Reply::Statistics(statistics),
+            Reply::Replication(replication),
+        )) => {
             let mut metrics = Metrics::new(&config, &statistics.driver, &statistics.alerts);
             add_status_metrics(&mut metrics, status);
             add_age_metrics(&mut metrics, &statistics);
             add_message_metrics(&mut metrics, *statistics);
+            add_replica_metrics(&mut metrics, &replication);
+            Ok(metrics)
+        }
+        Ok((.., Reply::Replication(replication))) if replication.role != ReplicaRole::Active => {
+            let mut metrics = Metrics::measure_process(&config);
+            add_replica_metrics(&mut metrics, &replication);
             Ok(metrics)
         }
         Ok(_) => Err((StatusCode::SERVICE_UNAVAILABLE, "the node is stopping".to_owned())),
@@ -44,6 +55,25 @@ fn add_status_metrics(metrics: &mut Metrics, status: NodeStatus) {
         "node_rotating_agents",
         "Agents with a key event that is not yet witnessed",
         status.rotating_agent_count,
+    );
+}
+
+fn add_replica_metrics(metrics: &mut Metrics, status: &ReplicationStatus) {
+    if status.replicas.is_empty() {
+        return;
+    }
+    let is_active = status.role == ReplicaRole::Active;
+    metrics.add_gauge("node_replica_active", "1 if this replica runs the agents", is_active);
+    let is_waiting = !is_active && status.wait_reason.is_some();
+    metrics.add_gauge("node_replica_waiting", "1 if it neither serves nor follows", is_waiting);
+    metrics.add_gauge("node_replica_term", "The latest term that it knows", status.term);
+    let replicas =
+        status.replicas.iter().map(|replica| (&replica.name, replica.is_synchronized.into()));
+    metrics.add_gauges(
+        "node_replica_synchronized",
+        "1 if a replica may take over",
+        "replica",
+        replicas,
     );
 }
 

@@ -5,7 +5,7 @@ use super::group::{GroupBody, GroupRequest};
 use super::view::{ViewBody, ViewReply};
 use super::{
     BroadcastFrame, DirectoryFrame, DuplicateHub, FederationFrame, Frame, Hello, LinkError,
-    RegisterFrame, SessionFrame,
+    RegisterFrame, ReplicaFrame, SessionFrame,
 };
 
 /// A frame that stays true if a crash undoes the step that sends it.
@@ -56,6 +56,7 @@ impl Frame {
                     | SessionFrame::Left
             ),
             Self::Federation(frame) => matches!(frame, FederationFrame::Report(_)),
+            Self::Replica(frame) => matches!(frame, ReplicaFrame::Acknowledge { .. }),
             _ => false,
         }
     }

@@ -17,6 +17,7 @@ pub mod lane;
 pub mod lookup;
 pub mod register;
 pub mod relay;
+pub mod replica;
 pub mod session;
 pub mod tunnel;
 pub mod view;
@@ -35,6 +36,7 @@ pub use self::lane::Lane;
 pub use self::lookup::LookupFrame;
 pub use self::register::RegisterFrame;
 pub use self::relay::RelayFrame;
+pub use self::replica::ReplicaFrame;
 pub use self::session::SessionFrame;
 pub use self::tunnel::TunnelFrame;
 pub use self::view::ViewFrame;
@@ -74,6 +76,7 @@ define_frame! {
     Access(AccessFrame),
     Tunnel(TunnelFrame),
     Register(RegisterFrame),
+    Replica(ReplicaFrame),
 }
 
 impl Frame {
@@ -118,6 +121,7 @@ impl Frame {
             Self::Relay(RelayFrame::Transfer(_) | RelayFrame::Probe(_)) | Self::Directory(_) => {
                 Lane::Bulk
             }
+            Self::Replica(ReplicaFrame::RecordPart(_)) => Lane::Bulk,
             // The hub refuses the transfers that it overtakes.
             Self::Session(SessionFrame::Leave) => Lane::Bulk,
             Self::Relay(RelayFrame::BackgroundTransfer(_)) => Lane::Background,

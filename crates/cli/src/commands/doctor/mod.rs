@@ -6,6 +6,7 @@ mod mail;
 pub(super) mod network;
 mod node;
 mod placement;
+mod replicas;
 mod report;
 
 use std::path::PathBuf;

@@ -5,13 +5,13 @@ use std::path::Path;
 use anyhow::Result;
 use futures_util::future::OptionFuture;
 use zoweave_client::Client;
-use zoweave_client::types::{AgentState, NodeStatus};
+use zoweave_client::types::{AgentState, NodeStatus, ReplicaRole};
 use zoweave_node::NodeConfig;
 use zoweave_node::server::NodeDirectory;
 use zoweave_protocol::AlertKind;
 
 use super::report::Report;
-use super::{host, mail, network, run_probe};
+use super::{host, mail, network, replicas, run_probe};
 
 pub async fn check_node(report: &mut Report, path: &Path) {
     let (directory, config, client) = match load_node(path) {
@@ -21,10 +21,21 @@ pub async fn check_node(report: &mut Report, path: &Path) {
     host::check_configuration(report, "listen", directory.listen);
     host::check_file_modes(report, &directory.common);
     host::check_disk(report, &directory.common.data_directory);
-    let status = run_probe(async { Ok(client.get_status().await?) }).await;
-    let is_running = status.is_ok();
+    let read_status = async {
+        if directory.has_replicas()? {
+            let status = client.get_replicas().await?;
+            replicas::check_replicas(report, &status);
+            if status.role != ReplicaRole::Active {
+                return Ok(None);
+            }
+        }
+        Ok(Some(client.get_status().await?))
+    };
+    let status = run_probe(read_status).await;
+    let is_running = matches!(status, Ok(Some(_)));
     match status {
-        Ok(status) => check_status(report, status),
+        Ok(Some(status)) => check_status(report, status),
+        Ok(None) => {}
         Err(error) => report.add_error(
             "process",
             error,

@@ -7,6 +7,7 @@ mod events;
 mod identities;
 mod inbox;
 mod messages;
+mod replicas;
 mod retirements;
 mod rotations;
 mod status;
@@ -35,6 +36,7 @@ struct Document;
 pub(super) fn build_routes() -> Routes {
     Routes::with_openapi(Document::openapi())
         .merge(status::build_routes())
+        .merge(replicas::build_routes())
         .merge(agents::build_routes())
         .merge(rotations::build_routes())
         .merge(retirements::build_routes())

@@ -22,7 +22,7 @@ pub use self::controller::{Controller, Phase, ResealingState};
 pub use self::permit::SigningPermit;
 use self::rotation::build_registration;
 pub use self::rotation::{RotationDraft, RotationRequest};
-use self::secrets::Secrets;
+pub(crate) use self::secrets::Secrets;
 pub(super) use self::tables::AGENTS;
 pub(crate) use self::tables::LOGS;
 use self::tables::{StoredAgent, StoredPhase};

@@ -1,0 +1,539 @@
+//! One replica: routes its inputs, and moves it between the roles.
+//!
+//! ```text
+//! waiting ──join──▶ following ──takeover──▶ active
+//!    └───────restart, or an operator's command───▲
+//! ```
+//!
+//! Any other transition is an exit, after which a new machine starts as waiting.
+
+mod commands;
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use zoweave_protocol::register::{
+    ChangeKind, MemberId, ProbeAnswer, Register, RegisterChange, RegisterId, RegisterRefusal,
+};
+use zoweave_protocol::wire::ReplicaFrame;
+use zoweave_protocol::wire::replica::{CommitPosition, PeerRole, PeerStatus};
+use zoweave_protocol::{AlertKind, Federation, Instant, PublicKey};
+use zoweave_runtime::federation::read_version;
+use zoweave_runtime::machine::{Input, Io, Machine};
+use zoweave_runtime::scheduling::Backoff;
+use zoweave_runtime::store::RestoreMark;
+use zoweave_runtime::store::disk::FORMAT_VERSION;
+use zoweave_runtime::{RequestId, Store};
+
+use super::active::Active;
+use super::membership::{Membership, POSITION};
+use super::peers::{PeerFrame, Peers};
+use super::receiver::Receiver;
+use super::{
+    HEARTBEAT_INTERVAL, ReplicaConfig, ReplicaList, ReplicaState, SUSPICION_TIMEOUT, StoreDisposal,
+    election,
+};
+use crate::register::{RegisterClient, RegisterConfig, RegisterEvent};
+use crate::{Command, NodeConfig, Reply};
+
+/// Follows a refused change of the register.
+const RETRY_DELAYS: RangeInclusive<Duration> = Duration::from_millis(10)..=SUSPICION_TIMEOUT;
+/// A replica that has a stream runs a step at least this often, unless its process is delayed.
+const MAX_STEP_INTERVAL: Duration = HEARTBEAT_INTERVAL.saturating_mul(2);
+/// Follows a stream that this replica could not apply, so that a full disk causes no stream of copies.
+const REJOIN_DELAY: Duration = Duration::from_secs(10);
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) struct Replica {
+    node_config: NodeConfig,
+    config: ReplicaConfig,
+    register_id: RegisterId,
+    list: ReplicaList,
+    role: Role,
+    peers: Peers,
+    client: RegisterClient,
+    /// Whether the group has answered at all.
+    has_read_register: bool,
+    /// Whether it has answered with none, or with an older one than before, and not since with a current one.
+    is_register_lost: bool,
+    /// The highest term and revision from the register, a peer or the store. An older register was
+    /// rolled back, or is out of date.
+    latest_known: (u64, u64),
+    /// The active replica before the latest change of the register.
+    previous_active: Option<PublicKey>,
+    last_refusal: Option<RegisterRefusal>,
+    is_founder: bool,
+    /// An operator's unanswered command to take over.
+    promotion: Option<RequestId>,
+    federation_version: u32,
+    retry_time: Instant,
+    backoff: Backoff,
+    join_time: Instant,
+    maintenance_time: Instant,
+    last_step_at: Instant,
+    is_stopping: bool,
+    exit: Option<StoreDisposal>,
+}
+
+enum Role {
+    /// The store is as the process found it.
+    Waiting {
+        member_id: Option<MemberId>,
+        last_commit: CommitPosition,
+    },
+    Following(Box<Receiver>),
+    Active(Box<Active>),
+}
+
+impl Replica {
+    pub fn start(node_config: NodeConfig, config: ReplicaConfig, io: &mut Io<Reply>) -> Self {
+        let client = RegisterClient::new(
+            RegisterConfig {
+                keys: config.keys.clone(),
+                invitation: node_config.read_current_invitation(),
+                federation: node_config.federation.clone(),
+                peer_addresses: node_config.peer_addresses.clone(),
+                capabilities: node_config.capabilities,
+            },
+            io,
+        );
+        let last_commit = io.store.get(&POSITION, &()).unwrap_or_default();
+        let mut replica = Self {
+            register_id: config.keys.register_id(),
+            list: config.list.clone(),
+            role: Role::Waiting { member_id: Membership::load_trusted_id(&io.store), last_commit },
+            peers: Peers::default(),
+            client,
+            has_read_register: false,
+            is_register_lost: false,
+            latest_known: (last_commit.term, 0),
+            previous_active: None,
+            last_refusal: None,
+            is_founder: config.secrets.has_founder_mark(),
+            promotion: None,
+            federation_version: node_config.federation.version(),
+            retry_time: Instant(0),
+            backoff: Backoff::default(),
+            join_time: Instant(0),
+            maintenance_time: Instant(0),
+            last_step_at: io.now.monotonic,
+            is_stopping: false,
+            exit: None,
+            node_config,
+            config,
+        };
+        replica.reload_list(io);
+        replica
+    }
+
+    pub fn get_state(&self) -> ReplicaState {
+        let (term, is_active) = match &self.role {
+            Role::Active(active) if self.exit.is_none() => (active.term, true),
+            _ => (self.latest_known.0, false),
+        };
+        ReplicaState { register_id: self.register_id, term, is_active, exit: self.exit }
+    }
+
+    pub fn handle_input(&mut self, io: &mut Io<Reply>, input: Input<Command>) {
+        let Some(input) = self.handle_own_input(io, input) else { return };
+        if let Role::Active(active) = &mut self.role
+            && active.links.route_input(&input)
+        {
+            return active.links.record_dials(io, |io| active.node.handle_input(io, input));
+        }
+        let input = self.client.handle_input(io, input);
+        let Some(frame) = input.and_then(|input| self.peers.handle_input(io, input)) else {
+            return;
+        };
+        match (&mut self.role, frame) {
+            (
+                Role::Following(receiver),
+                PeerFrame { link, frame: ReplicaFrame::RecordPart(part), .. },
+            ) if receiver.link == Some(link) => receiver.handle_part(io.now.monotonic, part),
+            (Role::Active(active), frame) => active.handle_frame(io, &mut self.peers, frame),
+            (_, frame) => self.peers.close_link(io, frame.link, "this replica has no such stream"),
+        }
+    }
+
+    pub fn flush(&mut self, io: &mut Io<Reply>) {
+        let now = io.now.monotonic;
+        self.discount_own_pause(now);
+        self.run_due_maintenance(io);
+        self.handle_register_events(io);
+        let versions = self.peers.list_statuses().map(|(_, status)| (status.term, status.revision));
+        self.latest_known = versions.fold(self.latest_known, Ord::max);
+        if !matches!(self.role, Role::Active(_)) {
+            self.flush_inactive(io);
+        }
+        self.flush_active(io);
+        self.client.set_probe_answer(Some(self.build_probe_answer(now)));
+        self.client.flush(io);
+        let mut peers = std::mem::take(&mut self.peers);
+        peers.flush(io, |peer| self.build_status(peer, now));
+        self.peers = peers;
+        let state = self.get_state();
+        self.config.state.send_if_modified(|shown| shown.replace(state) != Some(state));
+    }
+
+    pub fn next_timeout(&self) -> Option<Instant> {
+        let role_timeout = match &self.role {
+            Role::Waiting { .. } => None,
+            Role::Following(receiver) => {
+                let suspicion_time = receiver.get_suspicion_time();
+                let is_pending = suspicion_time > self.last_step_at;
+                is_pending.then(|| suspicion_time.min(self.last_step_at + MAX_STEP_INTERVAL))
+            }
+            Role::Active(active) => active.next_timeout(),
+        };
+        let retry_time = Some(self.retry_time).filter(|time| *time > self.last_step_at);
+        let timeouts =
+            [role_timeout, retry_time, self.client.next_timeout(), self.peers.next_timeout()];
+        timeouts.into_iter().flatten().chain([self.maintenance_time]).min()
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        match &self.role {
+            Role::Active(active) => active.node.is_stopped(),
+            _ => true,
+        }
+    }
+
+    fn get_own_key(&self) -> PublicKey {
+        self.client.process().key
+    }
+
+    /// Returns the register, unless a later one is known to exist or to have existed.
+    fn get_current_register(&self) -> Option<&Register> {
+        let is_current =
+            |register: &&Register| (register.term, register.revision) >= self.latest_known;
+        self.client.register().filter(is_current)
+    }
+
+    /// While this process did not run, it could not hear the others.
+    fn discount_own_pause(&mut self, now: Instant) {
+        let previous_step_at = std::mem::replace(&mut self.last_step_at, now);
+        let pause = now.duration_since(previous_step_at).saturating_sub(MAX_STEP_INTERVAL);
+        match &mut self.role {
+            Role::Following(receiver) if receiver.get_suspicion_time() > previous_step_at => {
+                receiver.extend_timeout(now, pause)
+            }
+            Role::Active(active) => active.extend_timeouts(now, pause),
+            _ => {}
+        }
+    }
+
+    fn run_due_maintenance(&mut self, io: &mut Io<Reply>) {
+        if io.now.monotonic < self.maintenance_time {
+            return;
+        }
+        self.maintenance_time = io.now.monotonic + MAINTENANCE_INTERVAL;
+        self.load_routes(&io.store);
+        if self.has_read_register && self.get_current_register().is_none() && self.may_request(io) {
+            self.client.read_register();
+        }
+    }
+
+    fn load_routes(&mut self, store: &Store) {
+        while let Some(file) = read_version(store, self.federation_version + 1) {
+            self.federation_version += 1;
+            Federation::new(file)
+                .iter()
+                .for_each(|federation| self.client.set_federation(federation));
+        }
+        self.client.load_tickets(store);
+    }
+
+    fn reload_list(&mut self, io: &mut Io<Reply>) {
+        match self.config.secrets.load_replica_list() {
+            Ok(list) => self.list = list,
+            Err(error) => tracing::warn!(%error, "the previous list of replicas stays in force"),
+        }
+        self.update_peers(io);
+    }
+
+    /// A replica that was away may lack the latest list, so it also admits those in the register.
+    fn update_peers(&mut self, io: &mut Io<Reply>) {
+        let register = self.client.register().filter(|_| !matches!(self.role, Role::Active(_)));
+        let registered = register.into_iter().flat_map(|register| &register.replicas);
+        let mut addresses = BTreeMap::from_iter(registered.map(|key| (*key, None)));
+        let listed = self.list.replicas.iter();
+        addresses.extend(listed.map(|replica| (replica.key, Some(replica.address.clone()))));
+        addresses.remove(&self.get_own_key());
+        self.peers.set_addresses(io, addresses);
+    }
+
+    fn handle_register_events(&mut self, io: &mut Io<Reply>) {
+        while let Some(event) = self.client.poll_event() {
+            match event {
+                RegisterEvent::Changed(register) => {
+                    (self.has_read_register, self.backoff) = (true, Backoff::default());
+                    self.latest_known = self.latest_known.max((register.term, register.revision));
+                    self.is_register_lost &= (register.term, register.revision) < self.latest_known;
+                    if register.active != self.client.process() {
+                        self.previous_active = Some(register.active.key);
+                    }
+                    let members = self.list_member_names(&register);
+                    tracing::info!(
+                        term = register.term,
+                        ?members,
+                        "the set of replicas has changed"
+                    );
+                    self.update_peers(io);
+                }
+                RegisterEvent::Missing => {
+                    (self.has_read_register, self.is_register_lost) = (true, true)
+                }
+                RegisterEvent::Answered(result) => {
+                    self.last_refusal = result.err();
+                    if let Err(refusal) = result {
+                        tracing::debug!(%refusal, "the group refused a change of the register");
+                        self.retry_time =
+                            io.now.monotonic + self.backoff.record_failure(RETRY_DELAYS);
+                        self.refuse_promotion(io, refusal);
+                    }
+                }
+                RegisterEvent::CloneDetected => {
+                    let detail = "two running processes have the key of this replica";
+                    match &mut self.role {
+                        Role::Active(active) => {
+                            active.node.raise_alert(io, AlertKind::Clone, detail.to_owned())
+                        }
+                        _ => tracing::error!("{detail}"),
+                    }
+                }
+            }
+        }
+    }
+
+    fn may_request(&self, io: &Io<Reply>) -> bool {
+        !self.client.has_request() && self.retry_time <= io.now.monotonic
+    }
+
+    fn flush_inactive(&mut self, io: &mut Io<Reply>) {
+        self.flush_receiver(io);
+        let is_installing =
+            matches!(&self.role, Role::Following(receiver) if receiver.is_installing_secrets());
+        if self.is_stopping || is_installing {
+            return;
+        }
+        match self.get_current_register().cloned() {
+            Some(register) if register.active == self.client.process() => {
+                self.activate(io, &register)
+            }
+            register => {
+                if let Some(register) = register {
+                    self.join_active_replica(io, &register);
+                }
+                if self.may_request(io)
+                    && let Some(change) = self.build_term_request(io)
+                {
+                    tracing::debug!(kind = ?change.kind, term = change.register.term, "requesting a term");
+                    self.client.compare_and_set(change);
+                }
+            }
+        }
+    }
+
+    /// A standby acknowledges until it learns of a grant, since its own request may be refused.
+    fn flush_receiver(&mut self, io: &mut Io<Reply>) {
+        let Role::Following(receiver) = &mut self.role else { return };
+        if let Some(link) = receiver.link {
+            if self.client.register().is_some_and(|register| {
+                (register.term, register.revision) >= self.latest_known
+                    && register.active != receiver.active
+            }) {
+                self.peers.close_link(io, link, "the sender of the stream is no longer active");
+            }
+            if !self.peers.has_link(link) {
+                receiver.end_stream();
+            }
+        }
+        match receiver.flush(io, &self.config.secrets) {
+            Ok(false) => {}
+            Ok(true) => self.reload_list(io),
+            Err(error) => {
+                tracing::error!(%error, "cannot apply the stream of the active replica");
+                receiver
+                    .link
+                    .into_iter()
+                    .for_each(|link| self.peers.close_link(io, link, "it failed"));
+                receiver.end_stream();
+                self.join_time = io.now.monotonic + REJOIN_DELAY;
+            }
+        }
+    }
+
+    /// Gives up the store only if the register and the active replica agree that nothing depends on it.
+    fn join_active_replica(&mut self, io: &mut Io<Reply>, register: &Register) {
+        let has_stream = matches!(&self.role, Role::Following(receiver) if receiver.link.is_some());
+        let Some(peer) = self.peers.get_peer(register.active.key) else { return };
+        let (Some(link), Some(status)) = (peer.inbound, peer.status) else { return };
+        if has_stream
+            || !matches!(status.role, PeerRole::Active { may_join: true, .. })
+            || (status.term, status.store_format_version) != (register.term, FORMAT_VERSION)
+            || register.get_member_id(self.get_own_key()).is_some()
+            || self.promotion.is_some()
+            || io.now.monotonic < self.join_time
+        {
+            return;
+        }
+        if io.store.is_unused() {
+            tracing::info!(active = self.format_name(register.active.key), "joining as a standby");
+            self.role = Role::Following(Receiver::join(io, link, register.active).into());
+        } else if Membership::load(&io.store) == Some(Membership::Copying) {
+            self.exit = Some(StoreDisposal::Delete);
+        } else {
+            self.exit = Some(StoreDisposal::SetAside);
+        }
+    }
+
+    fn build_term_request(&self, io: &mut Io<Reply>) -> Option<RegisterChange> {
+        let (process, now) = (self.client.process(), io.now.monotonic);
+        let is_forced = match self.role {
+            Role::Waiting { .. } => self.is_founder || self.promotion.is_some(),
+            _ => self.promotion.is_some(),
+        };
+        if is_forced && self.has_read_register {
+            let member_id = MemberId(io.generate_bytes());
+            return Some(self.build_replacement(io, ChangeKind::Force, member_id));
+        }
+        let register = self.get_current_register()?;
+        let listed_id = register.get_member_id(process.key)?;
+        let kind = match &self.role {
+            Role::Following(receiver) if receiver.member_id == listed_id => {
+                let status = self.peers.get_peer(receiver.active.key).and_then(|peer| peer.status);
+                let has_resigned = status.is_some_and(|status| {
+                    matches!(status.role, PeerRole::Active { is_disk_stalled: true, .. })
+                });
+                (has_resigned || receiver.get_suspicion_time() <= now)
+                    .then_some(ChangeKind::Takeover)?
+            }
+            &Role::Waiting { member_id, last_commit } if member_id == Some(listed_id) => {
+                election::check_restart(register, &self.peers, process.key, last_commit).ok()?;
+                ChangeKind::Restart
+            }
+            _ => return None,
+        };
+        Some(register.build_takeover(kind, process, listed_id))
+    }
+
+    fn build_replacement(
+        &self,
+        io: &Io<Reply>,
+        kind: ChangeKind,
+        member_id: MemberId,
+    ) -> RegisterChange {
+        let (history, member) =
+            ((self.latest_known, io.now.wall), (self.client.process(), member_id));
+        election::build_replacement(kind, self.client.register(), history, member, &self.list)
+    }
+
+    fn activate(&mut self, io: &mut Io<Reply>, register: &Register) {
+        let member_id = register.get_member_id(register.active.key);
+        let Some(member_id) =
+            member_id.filter(|_| Membership::load(&io.store) != Some(Membership::Copying))
+        else {
+            // The group has applied a canceled command after this replica began to join.
+            self.exit = Some(StoreDisposal::Reuse);
+            return;
+        };
+        let is_forced =
+            !self.is_founder && Membership::load_trusted_id(&io.store) != Some(member_id);
+        if is_forced {
+            RestoreMark::set_all(&mut io.store);
+        }
+        let (config, term) = (self.node_config.clone(), register.term);
+        let mut active = Active::start(io, config, &self.config, (term, member_id));
+        let previous = self.previous_active.filter(|key| *key != self.get_own_key());
+        if previous.is_some() || is_forced {
+            let own = self.format_name(self.get_own_key());
+            let previous = self.format_name(previous.unwrap_or(self.get_own_key()));
+            let cause = if is_forced { ", on an operator's command" } else { "" };
+            let detail =
+                format!("replica {own} has taken over from {previous} in term {term}{cause}");
+            active.node.raise_alert(io, AlertKind::Takeover, detail);
+        }
+        tracing::info!(term, "this replica is active");
+        self.role = Role::Active(active.into());
+        self.update_peers(io);
+        if let Some(request) = self.promotion.take() {
+            io.reply(request, self.build_replication_status().into());
+        }
+    }
+
+    fn flush_active(&mut self, io: &mut Io<Reply>) {
+        let (process, may_request) = (self.client.process(), self.may_request(io));
+        let Role::Active(active) = &mut self.role else { return };
+        let stored = self.client.register();
+        let is_current =
+            |register: &&Register| (register.term, register.revision) >= self.latest_known;
+        let register = stored
+            .filter(is_current)
+            .filter(|register| (register.active, register.term) == (process, active.term));
+        active.update_followers(io, &mut self.peers, register);
+        let change = register
+            .filter(|_| may_request)
+            .and_then(|register| active.build_register_update(register, &self.list));
+        // This step's writes must be complete even if it is the last, so the machine flushes in any case.
+        let has_new_secrets = active.flush(io);
+        let (term, member_id, first_commit) = (active.term, active.member_id, active.first_commit);
+        if has_new_secrets {
+            self.reload_list(io);
+            // The register may need the new list.
+            self.retry_time = self.retry_time.max(io.now.monotonic + Duration::from_micros(1));
+        }
+        if self.latest_known.0 > term {
+            tracing::warn!(
+                term = self.latest_known.0,
+                "a later term has begun; this replica restarts"
+            );
+            self.exit = Some(StoreDisposal::Reuse);
+        } else if let Some(change) = change {
+            self.client.compare_and_set(change);
+        } else if self.is_register_lost && may_request {
+            tracing::warn!("the group has lost the register of this node; rewriting it");
+            let change = self.build_replacement(io, ChangeKind::Rewrite, member_id);
+            self.client.compare_and_set(change);
+        }
+        if self.is_founder && io.is_synced(first_commit) {
+            let result = self.config.secrets.clear_founder_mark();
+            self.is_founder =
+                result.inspect_err(|error| tracing::warn!(%error, "no standby can join")).is_err();
+        }
+        self.answer_reloads(io);
+    }
+
+    fn build_probe_answer(&self, now: Instant) -> ProbeAnswer {
+        let member_id = match &self.role {
+            Role::Waiting { .. } => None,
+            Role::Following(receiver) => receiver.is_complete.then_some(receiver.member_id),
+            Role::Active(active) if active.is_disk_stalled(now) => return ProbeAnswer::Resigned,
+            Role::Active(active) => Some(active.member_id),
+        };
+        ProbeAnswer::Running { member_id }
+    }
+
+    fn build_status(&self, peer: PublicKey, now: Instant) -> PeerStatus {
+        let register = self.client.register();
+        let (mut term, revision) =
+            register.map_or((0, 0), |register| (register.term, register.revision));
+        let listed_id = register.and_then(|register| register.get_member_id(self.get_own_key()));
+        let role = match &self.role {
+            &Role::Waiting { member_id, last_commit } => {
+                let is_member = member_id.is_some() && member_id == listed_id;
+                PeerRole::Waiting { last_commit: is_member.then_some(last_commit) }
+            }
+            Role::Following(receiver) if receiver.is_complete => PeerRole::Standby,
+            Role::Following(_) => PeerRole::Joining,
+            Role::Active(active) => {
+                term = active.term;
+                PeerRole::Active {
+                    may_join: active.may_join(peer) && !self.is_founder && self.exit.is_none(),
+                    is_disk_stalled: active.is_disk_stalled(now),
+                }
+            }
+        };
+        PeerStatus { store_format_version: FORMAT_VERSION, term, revision, role }
+    }
+}
