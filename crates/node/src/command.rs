@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use zoweave_client::types::*;
 use zoweave_protocol::RotationSecret;
 use zoweave_runtime::alerts::NumberedAlert;
@@ -48,6 +49,7 @@ define_union! {
         Outbox(OutboxCommand),
         Inbox(InboxCommand),
         Tasks(TasksCommand),
+        Files(FilesCommand),
         Contacts(ContactsCommand),
         Directory(DirectoryCommand),
         Events(EventsCommand),
@@ -86,6 +88,9 @@ define_union! {
         TranscriptPages(TranscriptPollResponse),
         EntriesAcknowledged(BatchResults<u64>),
         TaskPage(Page<TaskInfo>),
+        File(FileStatus),
+        FilePart(Bytes),
+        FilePage(Page<FileStatus>),
         Contact(Contact),
         ContactPage(Page<Contact>),
         AccessRule(AccessRule),
@@ -221,6 +226,31 @@ pub enum TasksCommand {
     /// [`Reply::TaskPage`], with one task that any of these agents has finished, and whose output is unread.
     FindUnread(Vec<Name>),
     /// [`Reply::TaskPage`].
+    List(ListQuery),
+}
+
+/// An agent's copies of one content.
+#[derive(Debug, Clone)]
+pub struct FileAddress {
+    pub agent: Name,
+    pub sha256: FileDigest,
+}
+
+#[derive(Debug, Clone)]
+pub enum FilesCommand {
+    /// Reserves the space for a new upload, or finds an earlier one. [`Reply::File`].
+    StartUpload { file: FileAddress, size_bytes: u64 },
+    /// [`Reply::File`], once this part and all earlier ones are durable.
+    WritePart { file: FileAddress, size_bytes: u64, index: u64, bytes: Bytes },
+    /// [`Reply::File`], or the error `not_found` unless the file is complete.
+    StartDownload(FileAddress),
+    /// [`Reply::FilePart`].
+    ReadPart { file: FileAddress, index: u64 },
+    /// [`Reply::File`].
+    Get(FileAddress),
+    /// [`Reply::File`], as of before the deletion.
+    Delete(FileAddress),
+    /// [`Reply::FilePage`].
     List(ListQuery),
 }
 

@@ -28,6 +28,8 @@ use crate::{Event, Reply};
 /// Above the most claims that one consumer may hold, so that a fast consumer never waits for the hub.
 const DEFAULT_INBOX_CAPACITY: u64 = 32_768;
 
+pub(crate) const DEFAULT_FILE_QUOTA_BYTES: u64 = 256 << 30;
+
 /// What a node's state machine is started with. None of it comes from the data directory.
 #[derive(Debug, Clone)]
 pub struct NodeConfig {
@@ -43,6 +45,8 @@ pub struct NodeConfig {
     pub agents_per_link: NonZeroUsize,
     /// How many unfinished messages an agent's inbox takes before it leaves the rest at the hub.
     pub inbox_capacity: u64,
+    /// The total size of the stored files that one agent has uploaded, or that one peer has sent.
+    pub file_quota_bytes: u64,
     /// What the process announces. Only simulations of other releases change it.
     pub capabilities: Capabilities,
     /// Set if the process is the active one of several replicas.
@@ -67,6 +71,7 @@ impl NodeConfig {
             access_journal: Arc::new(MemoryJournal::default()),
             agents_per_link: NonZeroUsize::MAX,
             inbox_capacity: DEFAULT_INBOX_CAPACITY,
+            file_quota_bytes: DEFAULT_FILE_QUOTA_BYTES,
             capabilities: Capabilities::SUPPORTED,
             active_term: None,
             replica: None,

@@ -31,7 +31,7 @@ pub use command::{Command, Reply};
 pub use context::NodeConfig;
 pub use identity::keys::{StoredKeys, has_own_logs, read_log, read_stored_keys};
 pub use identity_info::describe_identity;
-pub use messaging::read_claims;
+pub use messaging::{count_file_rows, read_claims, read_files};
 pub use migrations::MIGRATIONS;
 pub use replication::Node;
 

@@ -254,6 +254,9 @@ impl Components {
             Command::Tasks(command) => {
                 self.pass_to_messaging(context, MessagingInput::Tasks(request, command))
             }
+            Command::Files(command) => {
+                self.pass_to_messaging(context, MessagingInput::Files(request, command))
+            }
             Command::Contacts(command) => {
                 crate::contacts::handle_command(
                     context,

@@ -94,4 +94,8 @@ zoweave_runtime::define_table_ids! {
     OUTBOX_WITHDRAWALS = 226,
     OUTBOX_UNCONFIRMED_FACTS = 227,
     OUTBOX_UNLOGGED_TASKS = 228,
+    FILES = 241,
+    FILE_PARTS = 242,
+    FILE_REFERENCES = 243,
+    DELETED_FILES = 244,
 }

@@ -40,6 +40,9 @@ pub struct EnvelopeHeader {
 pub enum EnvelopeKind {
     Message,
     Receipt,
+    /// Hubs relay these two like messages. See [`crate::file_transfer`].
+    FileRequest,
+    FileResponse,
 }
 
 /// Equal for all copies of one envelope. A hub queues one copy per key.

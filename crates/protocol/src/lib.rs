@@ -9,6 +9,7 @@ pub mod crypto;
 pub mod envelope;
 pub mod expiry_chain;
 pub mod federation;
+pub mod file_transfer;
 pub mod invitation;
 pub mod key_log;
 mod merkle;

@@ -20,7 +20,7 @@ pub mod random;
 mod simulation;
 mod world;
 
-pub use application::{ConsumerMode, MessageRequest};
+pub use application::{ConsumerMode, MessageRequest, build_file_payload};
 pub use disk::{Disk, FreeSpace};
 pub use disk_monitor::{EntryChange, LogChange};
 pub use history::{MessageIndex, Observation, OperatorAction};

@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use zoweave_protocol::mutation::Rule;
 use zoweave_sim::random::{
-    FIRST_DRAIN_SEED, FIRST_QUORUM_SEED, FIRST_SCENARIO_SEED, Sweep, SweepReport, run_seed,
+    FIRST_DRAIN_SEED, FIRST_FILE_SEED, FIRST_QUORUM_SEED, FIRST_SCENARIO_SEED, Sweep, SweepReport,
+    run_seed,
 };
 
 fn run_sweep(seeds: Range<u64>, removed_rule: Option<Rule>) -> SweepReport {
@@ -53,6 +54,11 @@ fn promises_hold_while_minorities_are_rolled_back() {
 #[test]
 fn promises_hold_while_hubs_are_drained() {
     assert_eq!(run_sweep(FIRST_DRAIN_SEED..FIRST_DRAIN_SEED + 1000, None).failures, []);
+}
+
+#[test]
+fn promises_hold_for_files() {
+    assert_eq!(run_sweep(FIRST_FILE_SEED..FIRST_FILE_SEED + 400, None).failures, []);
 }
 
 #[test]

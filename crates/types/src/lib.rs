@@ -7,6 +7,7 @@ pub mod byte_array;
 pub mod cesr;
 pub mod codec;
 pub mod collections;
+pub mod file;
 pub mod headers;
 pub mod ids;
 pub mod json;
@@ -18,6 +19,7 @@ pub mod time;
 
 pub use alert::{Alert, AlertKind};
 pub use byte_array::ParseError;
+pub use file::{FileDigest, FileInfo};
 pub use headers::Headers;
 pub use ids::{
     AgentId, Digest, EncryptionKey, Epoch, HubId, MessageId, ProcessId, PublicKey, SendId,

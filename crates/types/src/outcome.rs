@@ -47,13 +47,14 @@ pub enum FailureReason {
     DeadlineExceeded,
     /// The worker's application failed the task.
     HandlerError,
-    /// The worker's application failed the task, because its result exceeds the payload limit.
+    /// The worker's application failed the task, because its result exceeds the payload limit. Or
+    /// the recipient's node cannot store the message's file.
     TooLarge,
     /// Each of the recipient's consumers that got the message died, `max_attempts` times.
     TooManyAttempts,
     /// The sender's application canceled the message.
     Canceled,
-    /// The sender's node cannot read the payload from its disk.
+    /// A node cannot read the payload from its disk, or a file's content has another digest.
     PayloadDamaged,
     /// An A2A call went to an agent that has served only plain tasks, or the reverse.
     NoConsumer,

@@ -1,4 +1,5 @@
-//! An application's data, and its JSON form: `{"text": …}`, `{"json": …}` or `{"base64": …}`.
+//! An application's data, and its JSON form: `{"text": …}`, `{"json": …}`, `{"base64": …}` or
+//! `{"file": …}`.
 //!
 //! The format is only the sender's claim. A payload whose bytes do not match it is shown as
 //! `base64`, so that a peer cannot break, or inject fields into, the response that carries it.
@@ -12,6 +13,7 @@ use serde_json::value::RawValue;
 
 use crate::base64_bytes::Base64Bytes;
 use crate::codec::deserialize_shared_bytes;
+use crate::file::FileInfo;
 use crate::json::{parse_untrusted_json, validate_json};
 
 /// The limit of RFC 6838 for a type and a subtype.
@@ -33,6 +35,8 @@ pub enum PayloadFormat {
     Text,
     Json,
     Binary,
+    /// The bytes are a [`FileInfo`], and the node has the content.
+    File,
 }
 
 impl Payload {
@@ -50,9 +54,23 @@ impl Payload {
         Ok(Self { format: PayloadFormat::Json, content_type: None, bytes: text.into() })
     }
 
-    /// Returns the bytes if they are UTF-8, in any format.
+    pub fn from_file(file: &FileInfo) -> Self {
+        Self {
+            format: PayloadFormat::File,
+            content_type: None,
+            bytes: file.encode_with_content(&[]),
+        }
+    }
+
+    /// Returns the file that the payload stands for, if it does.
+    pub fn to_file(&self) -> Option<FileInfo> {
+        let bytes = (self.format == PayloadFormat::File).then_some(&self.bytes)?;
+        FileInfo::decode_with_content(bytes).map(|(file, _)| file)
+    }
+
+    /// Returns the bytes if they are UTF-8, in any format but that of a file.
     pub fn as_text(&self) -> Option<&str> {
-        str::from_utf8(&self.bytes).ok()
+        str::from_utf8(&self.bytes).ok().filter(|_| self.format != PayloadFormat::File)
     }
 
     pub fn parse_json<T: DeserializeOwned>(&self) -> serde_json::Result<T> {
@@ -66,10 +84,13 @@ impl Payload {
                 let text = self.as_text().filter(|text| validate_json(text).is_ok());
                 (None, text.and_then(|text| serde_json::from_str::<&RawValue>(text).ok()))
             }
-            PayloadFormat::Binary => (None, None),
+            PayloadFormat::Binary | PayloadFormat::File => (None, None),
         };
+        let file = self.to_file();
         JsonForm {
-            base64: (text.is_none() && json.is_none()).then(|| Base64Bytes(self.bytes.clone())),
+            base64: (text.is_none() && json.is_none() && file.is_none())
+                .then(|| Base64Bytes(self.bytes.clone())),
+            file,
             text: text.map(Cow::Borrowed),
             json: json.map(Cow::Borrowed),
             content_type: self.content_type.as_deref().map(Cow::Borrowed),
@@ -95,9 +116,9 @@ impl From<Vec<u8>> for Payload {
     }
 }
 
-/// Exactly one of `text`, `json` and `base64`.
+/// Exactly one of `text`, `json`, `base64` and `file`.
 #[derive(Default, Serialize, Deserialize, utoipa::ToSchema)]
-#[serde(default, deny_unknown_fields, expecting = "an object with text, json or base64")]
+#[serde(default, deny_unknown_fields, expecting = "an object with text, json, base64 or file")]
 struct JsonForm<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     text: Option<Cow<'a, str>>,
@@ -111,6 +132,8 @@ struct JsonForm<'a> {
     #[schema(value_type = Option<String>)]
     base64: Option<Base64Bytes>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    file: Option<FileInfo>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     content_type: Option<Cow<'a, str>>,
 }
 
@@ -122,14 +145,18 @@ fn deserialize_including_null<'de, 'a, D: Deserializer<'de>>(
 
 impl JsonForm<'_> {
     fn into_payload(self) -> Result<Payload, String> {
-        let (format, bytes) = match (self.text, self.json, self.base64) {
-            (Some(text), None, None) => (PayloadFormat::Text, text.into_owned().into()),
-            (None, Some(json), None) => {
+        let (format, bytes) = match (self.text, self.json, self.base64, self.file) {
+            (Some(text), None, None, None) => (PayloadFormat::Text, text.into_owned().into()),
+            (None, Some(json), None, None) => {
                 validate_json(json.get()).map_err(|error| format!("payload.json: {error}"))?;
                 (PayloadFormat::Json, Box::<str>::from(json.into_owned()).into_string().into())
             }
-            (None, None, Some(Base64Bytes(bytes))) => (PayloadFormat::Binary, bytes),
-            _ => return Err("payload must have exactly one of text, json and base64".into()),
+            (None, None, Some(Base64Bytes(bytes)), None) => (PayloadFormat::Binary, bytes),
+            (None, None, None, Some(file)) => {
+                file.validate().map_err(|error| format!("payload.file: {error}"))?;
+                (PayloadFormat::File, file.encode_with_content(&[]))
+            }
+            _ => return Err("payload must have exactly one of text, json, base64 and file".into()),
         };
         if self.content_type.as_ref().is_some_and(|text| text.len() > MAX_CONTENT_TYPE_LENGTH) {
             return Err(format!("payload.content_type exceeds {MAX_CONTENT_TYPE_LENGTH} bytes"));
@@ -188,6 +215,7 @@ mod tests {
             r#"{"json":{"large":123456789012345678901234567890}}"#,
             r#"{"base64":"AP8=","content_type":"image/png"}"#,
             &format!(r#"{{"json":{}}}"#, build_nested_array(MAX_JSON_DEPTH)),
+            &format!(r#"{{"file":{{"name":"a","size_bytes":1,"sha256":"{}"}}}}"#, "0f".repeat(32)),
         ] {
             let payload: Payload = serde_json::from_str(expected).unwrap();
             let decoded: Payload = codec::decode(&codec::encode(&payload)).unwrap();
@@ -212,6 +240,7 @@ mod tests {
     fn shows_mislabelled_bytes_as_base64() {
         for (format, bytes) in [
             (PayloadFormat::Text, b"\xff".to_vec()),
+            (PayloadFormat::File, codec::encode(&("../a", 1u64, crate::FileDigest::MIN))),
             (PayloadFormat::Json, br#"1,"sender":"forged""#.to_vec()),
             (PayloadFormat::Json, br#""\ud800""#.to_vec()),
             (PayloadFormat::Json, "9".repeat(5000).into_bytes()),

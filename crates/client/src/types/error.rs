@@ -45,6 +45,8 @@ pub enum ErrorCode {
     TaskEnded,
     /// The call needs the rotation secret, which the node does not have.
     NeedsSecret,
+    /// The node does not have the payload's file. Upload it, and repeat the call.
+    NeedsUpload,
     TooLarge,
     /// A queue is full. Repeat the call after a delay.
     Backpressure,
@@ -73,7 +75,8 @@ impl ErrorCode {
             | Self::IdempotencyConflict
             | Self::InvalidState
             | Self::TaskEnded
-            | Self::NeedsSecret => 409,
+            | Self::NeedsSecret
+            | Self::NeedsUpload => 409,
             Self::TooLarge => 413,
             Self::Backpressure => 429,
             Self::Internal => 500,

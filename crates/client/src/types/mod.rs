@@ -12,6 +12,7 @@ mod contact;
 mod directory;
 mod error;
 mod event;
+mod file;
 mod identity;
 mod inbox;
 pub mod limits;
@@ -30,6 +31,7 @@ pub use contact::*;
 pub use directory::*;
 pub use error::*;
 pub use event::*;
+pub use file::*;
 pub use identity::*;
 pub use inbox::*;
 pub use message::*;
@@ -39,8 +41,9 @@ pub use task::*;
 pub use term::*;
 pub use transcript::*;
 pub use zoweave_types::{
-    AgentId, Alert, AlertKind, Digest, Failure, FailureReason, Headers, HubId, MessageId, Name,
-    Payload, PayloadFormat, ProcessId, SendId, TaskId, TaskState, Timestamp, Tip,
+    AgentId, Alert, AlertKind, Digest, Failure, FailureReason, FileDigest, FileInfo, Headers,
+    HubId, MessageId, Name, Payload, PayloadFormat, ProcessId, SendId, TaskId, TaskState,
+    Timestamp, Tip,
 };
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {

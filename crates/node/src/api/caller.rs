@@ -170,6 +170,11 @@ impl Caller {
         Ok(checks.into_iter().map(|check| check.and_then(&mut take_result)).collect())
     }
 
+    /// Waits until the node may hold a further part of an upload in memory.
+    pub(super) async fn reserve_upload_part(&self) -> tokio::sync::SemaphorePermit<'_> {
+        self.state.upload_parts.acquire().await.expect("the semaphore is never closed")
+    }
+
     pub(super) fn require_node_scope(&self) -> Result<(), ApiError> {
         self.scope.as_ref().map_or(Ok(()), |scope| {
             Err(ApiError::new(

@@ -5,6 +5,7 @@
 
 mod caller;
 mod extract;
+mod file_bodies;
 mod large_bodies;
 mod response;
 mod routes;
@@ -19,6 +20,7 @@ use axum::http::{Method, Uri};
 use axum::middleware::from_fn_with_state;
 use axum::routing::get;
 use futures_util::future::BoxFuture;
+use tokio::sync::Semaphore;
 use zoweave_client::types::{ApiError, ErrorCode};
 
 pub(crate) use self::large_bodies::take_reservation;
@@ -37,6 +39,7 @@ type CallMachine = dyn Fn(Command) -> BoxFuture<'static, Option<Reply>> + Send +
 struct ApiState {
     call_machine: Box<CallMachine>,
     tokens: Tokens,
+    upload_parts: Semaphore,
 }
 
 /// Returns the routes of the API. `call_machine` yields `None` if the machine has stopped.
@@ -47,8 +50,11 @@ pub fn build_router<F>(
 where
     F: Future<Output = Option<Reply>> + Send + 'static,
 {
-    let state =
-        ApiState { call_machine: Box::new(move |command| Box::pin(call_machine(command))), tokens };
+    let state = ApiState {
+        call_machine: Box::new(move |command| Box::pin(call_machine(command))),
+        tokens,
+        upload_parts: Semaphore::new(file_bodies::MAX_RESERVED_PARTS),
+    };
     let body_budget = large_bodies::BodyBudget::new(large_bodies::MAX_ADMITTED_BYTES);
     Router::from(routes::build_routes())
         .route("/openapi.json", get(async || Json(build_openapi())))

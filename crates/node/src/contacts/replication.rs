@@ -29,8 +29,8 @@ use super::token_inventory::TokenInventories;
 use super::unverified_sends;
 use crate::access_journal::{AccessChange, AccessEntry};
 use crate::command::{
-    ContactsCommand, DirectoryCommand, EventsCommand, IdentityCommand, InboxCommand, OutboxCommand,
-    TasksCommand, TokenCommand,
+    ContactsCommand, DirectoryCommand, EventsCommand, FilesCommand, IdentityCommand, InboxCommand,
+    OutboxCommand, TasksCommand, TokenCommand,
 };
 use crate::identity::{Agent, Identity, raise_rotation_bound};
 use crate::keyring::writer::WriteOwner;
@@ -959,6 +959,7 @@ fn sends_or_consumes(command: &Command) -> bool {
         Command::Outbox(OutboxCommand::Send(_))
             | Command::Inbox(InboxCommand::Poll(_))
             | Command::Tasks(_)
+            | Command::Files(_)
     )
 }
 
@@ -1017,6 +1018,9 @@ fn needs_verified_token(command: &Command) -> bool {
         }
         Command::Tasks(command) => {
             !matches!(command, TasksCommand::Open(_) | TasksCommand::AcknowledgeEntries(_))
+        }
+        Command::Files(command) => {
+            matches!(command, FilesCommand::Delete(_) | FilesCommand::List(_))
         }
         Command::Events(_) | Command::WithToken(_) => true,
         Command::Pins(_) | Command::Monitoring(_) | Command::Replica(_) => false,

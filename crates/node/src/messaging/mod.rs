@@ -10,6 +10,7 @@
 //! commit at its recipient.
 
 mod expiry;
+mod files;
 mod inbox;
 mod outbox;
 mod paged_scan;
@@ -26,6 +27,8 @@ use zoweave_protocol::wire::{Hello, RelayFrame};
 use zoweave_protocol::{AgentId, EnvelopeKind, FailureReason, HubId, Instant};
 use zoweave_runtime::{LinkId, RequestId};
 
+use self::files::{FileTransfers, Files};
+pub use self::files::{count_file_rows, read_files};
 use self::inbox::Inbox;
 pub(crate) use self::inbox::migrations as inbox_migrations;
 pub use self::inbox::read_claims;
@@ -36,7 +39,7 @@ use self::services::Services;
 pub(crate) use self::tasks::migrations as task_migrations;
 use self::tasks::{TaskCommands, Tasks};
 use self::transport::{InFlight, ReceiptQueue, Receiver, Transmitter};
-use crate::command::{InboxCommand, OutboxCommand, TasksCommand};
+use crate::command::{FilesCommand, InboxCommand, OutboxCommand, TasksCommand};
 use crate::identity::{Agent, Identity};
 use crate::links::Links;
 use crate::pins::Pins;
@@ -46,6 +49,7 @@ use crate::{Context, Event};
 /// The node's outbox, inbox and tasks, and the transport that connects them to the home hub.
 pub(crate) struct Messaging {
     tasks: Tasks,
+    files: Files,
     receipts: ReceiptQueue,
     pipeline: Pipeline,
 }
@@ -55,6 +59,7 @@ struct Pipeline {
     outbox: Outbox,
     inbox: Inbox,
     task_commands: TaskCommands,
+    file_transfers: FileTransfers,
     transmitter: Transmitter,
     receiver: Receiver,
 }
@@ -65,6 +70,7 @@ pub(crate) enum MessagingInput<'a> {
     Outbox(RequestId, OutboxCommand),
     Inbox(RequestId, InboxCommand),
     Tasks(RequestId, TasksCommand),
+    Files(RequestId, FilesCommand),
     CommandCancelled(RequestId),
     Event(&'a Event),
 }
@@ -78,10 +84,16 @@ impl Messaging {
             outbox: Outbox::load(&context.io.store),
             inbox: Inbox::load(&context.io.store, context.io.now.monotonic),
             task_commands: TaskCommands::default(),
+            file_transfers: FileTransfers::default(),
             transmitter: Transmitter::default(),
             receiver: Receiver::default(),
         };
-        Self { tasks: Tasks::load(&context.io.store), receipts: ReceiptQueue::default(), pipeline }
+        Self {
+            tasks: Tasks::load(&context.io.store),
+            files: Files::load(&context.io.store),
+            receipts: ReceiptQueue::default(),
+            pipeline,
+        }
     }
 
     pub(crate) fn handle_input(
@@ -92,8 +104,8 @@ impl Messaging {
         pins: &mut Pins,
         input: MessagingInput,
     ) {
-        let Self { tasks, receipts, pipeline } = self;
-        let services = &mut Services { context, links, identity, pins, tasks, receipts };
+        let Self { tasks, files, receipts, pipeline } = self;
+        let services = &mut Services { context, links, identity, pins, tasks, files, receipts };
         match input {
             MessagingInput::Frame(link, frame) => pipeline.handle_frame(services, link, frame),
             MessagingInput::Outbox(request, command) => {
@@ -106,7 +118,11 @@ impl Messaging {
                 let Pipeline { task_commands, outbox, inbox, .. } = pipeline;
                 task_commands.handle_command(services, outbox, inbox, request, command);
             }
+            MessagingInput::Files(request, command) => {
+                pipeline.file_transfers.handle_command(services, request, command);
+            }
             MessagingInput::CommandCancelled(request) => {
+                pipeline.file_transfers.cancel_command(request);
                 pipeline.outbox.cancel_command(request);
                 pipeline.inbox.cancel_command(services, request);
                 pipeline.task_commands.cancel_command(services, request);
@@ -122,11 +138,15 @@ impl Messaging {
         identity: &mut Identity,
         pins: &mut Pins,
     ) {
-        let Self { tasks, receipts, pipeline } = self;
-        let Pipeline { outbox, inbox, task_commands, transmitter, receiver } = pipeline;
-        let services = &mut Services { context, links, identity, pins, tasks, receipts };
+        let Self { tasks, files, receipts, pipeline } = self;
+        let Pipeline { outbox, inbox, task_commands, file_transfers, transmitter, receiver } =
+            pipeline;
+        let services = &mut Services { context, links, identity, pins, tasks, files, receipts };
         services.tasks.flush(services.context);
         receiver.flush(services, inbox, outbox, transmitter);
+        for key in file_transfers.flush(services, transmitter, inbox::has_body) {
+            outbox.fail_damaged_message(services, key);
+        }
         task_commands.flush(services, outbox, inbox);
         inbox.flush(services);
         task_commands.serve_readers(services, inbox);
@@ -137,7 +157,13 @@ impl Messaging {
         outbox.flush(services, transmitter);
         outbox.track_resealing(services, transmitter, &inbox.receipt_resealing);
         for (key, error) in transmitter.seal_queued(services) {
-            outbox.handle_read_error(services, (key.sender, key.message_id), &error);
+            if key.kind == EnvelopeKind::Message {
+                outbox.handle_read_error(services, (key.sender, key.message_id), &error);
+            } else {
+                for key in services.files.handle_read_error(services.context, key, &error) {
+                    outbox.fail_damaged_message(services, key);
+                }
+            }
         }
         task_commands.handle_ended_tasks(services, inbox);
         for agent in services.tasks.take_changed_agents() {
@@ -176,7 +202,8 @@ impl Messaging {
     }
 
     pub(crate) fn next_timeout(&self) -> Option<Instant> {
-        let Pipeline { outbox, inbox, task_commands, transmitter, receiver } = &self.pipeline;
+        let Pipeline { outbox, inbox, task_commands, file_transfers, transmitter, receiver } =
+            &self.pipeline;
         let timeouts = [
             receiver.next_timeout(),
             receiver.answers.next_deadline(),
@@ -186,6 +213,8 @@ impl Messaging {
             inbox.next_timeout(),
             self.tasks.next_timeout(),
             task_commands.next_timeout(),
+            self.files.next_timeout(),
+            file_transfers.next_timeout(),
         ];
         timeouts.into_iter().flatten().min()
     }
@@ -214,7 +243,7 @@ impl Pipeline {
                         {
                             services.receipts.push(*receipt)
                         }
-                        InFlight::Receipt(_) => {}
+                        InFlight::Receipt(_) | InFlight::File => {}
                     }
                 }
             }
@@ -251,6 +280,7 @@ impl Pipeline {
                 self.outbox.report_failures_again(services, agent);
                 self.outbox.resend_from_agent(agent);
                 self.inbox.handle_attach(services, agent);
+                self.file_transfers.handle_attach(services.files, agent);
             }
             Event::StopRequested => {
                 self.receiver.answers.release_all_answers();
@@ -310,6 +340,7 @@ impl Pipeline {
             }
             Event::PinsSynchronized => {
                 services.receipts.resume_all();
+                services.files.recheck_messages(None);
                 self.outbox.schedule_all();
                 self.inbox.schedule_all_consumers();
             }

@@ -9,6 +9,7 @@ use zoweave_protocol::{AgentId, FailureReason, MessageId, Name, Now, Timestamp};
 use zoweave_runtime::{LinkId, Store};
 
 use super::expiry::ExpiryTime;
+use super::files::Files;
 use super::tasks::Tasks;
 use super::transport::ReceiptQueue;
 use crate::Context;
@@ -22,6 +23,7 @@ pub(super) struct Services<'a, 'b> {
     pub identity: &'a mut Identity,
     pub pins: &'a mut Pins,
     pub tasks: &'a mut Tasks,
+    pub files: &'a mut Files,
     pub receipts: &'a mut ReceiptQueue,
 }
 

@@ -6,6 +6,7 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use bytesize::ByteSize;
 use zoweave_client::Client;
 use zoweave_protocol::{Federation, Invitation};
 use zoweave_runtime::config::{CommonConfig, ConfigError, ConfigFile};
@@ -14,6 +15,7 @@ use zoweave_runtime::{files, http};
 use crate::NodeConfig;
 use crate::access_journal::FileJournal;
 use crate::api::Tokens;
+use crate::context::DEFAULT_FILE_QUOTA_BYTES;
 use crate::keyring::{FileKeyring, KeyringStorage, SECRET_FILE_NAME};
 
 pub(super) const INVITATION_FILE: &str = "invitation";
@@ -25,6 +27,7 @@ pub struct NodeDirectory {
     pub agents_per_link: NonZeroUsize,
     /// Where a replica accepts the others' links, if not as its listed address implies.
     pub replica_listen: Option<SocketAddr>,
+    pub file_quota: ByteSize,
     pub common: CommonConfig,
     pub(super) config_path: PathBuf,
 }
@@ -69,6 +72,9 @@ impl NodeDirectory {
             listen: file.take_required("listen")?,
             agents_per_link: file.take_optional("agents_per_link")?.unwrap_or(NonZeroUsize::MAX),
             replica_listen: file.take_optional("replica_listen")?,
+            file_quota: file
+                .take_optional("file_quota")?
+                .unwrap_or(ByteSize(DEFAULT_FILE_QUOTA_BYTES)),
             common: CommonConfig::take_from(&mut file)?,
             config_path,
         };
@@ -90,6 +96,7 @@ impl NodeDirectory {
             peer_addresses: self.common.peer_addresses.clone(),
             access_journal: Arc::new(FileJournal::new(&self.common.secrets_directory)),
             agents_per_link: self.agents_per_link,
+            file_quota_bytes: self.file_quota.0,
             ..NodeConfig::new(federation, invitation, keyring)
         })
     }

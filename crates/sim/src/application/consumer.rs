@@ -8,6 +8,7 @@ use zoweave_node::{Command, Reply};
 use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::{Instant, Name};
 
+use super::files::normalize_payload;
 use super::{Call, Messages};
 use crate::Observation;
 use crate::world::World;
@@ -108,7 +109,8 @@ impl Consumer {
         if let Some(Reply::Polled(response)) = reply {
             self.cursor = Some(response.cursor);
             has_messages = !response.messages.is_empty();
-            for received in response.messages.into_iter().map(Box::new) {
+            for mut received in response.messages.into_iter().map(Box::new) {
+                received.payload = normalize_payload(&received.payload);
                 if self.remembered.insert(received.key()) {
                     let end = world.draw_deadline(|timing| &timing.handler_duration);
                     self.handlers.push((end, received.key()));

@@ -2,6 +2,7 @@
 //! outlives the node's crashes and restores.
 
 mod consumer;
+pub(crate) mod files;
 mod sender;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use zoweave_runtime::RequestId;
 
 pub use self::consumer::ConsumerMode;
 pub(crate) use self::consumer::{Consumer, DEFAULT_MAX_IN_FLIGHT};
+pub use self::files::build_file_payload;
 pub use self::sender::MessageRequest;
 pub(crate) use self::sender::Messages;
 use self::sender::Sender;
@@ -33,6 +35,7 @@ pub(crate) enum Call {
     PollInbox(usize),
     Acknowledge(usize, DeliveryKey),
     Submit(Vec<MessageIndex>),
+    Upload(MessageIndex),
     AwaitOutcomes(Vec<MessageIndex>),
 }
 
@@ -107,6 +110,9 @@ impl Application {
                 self.consumers[index].handle_settle_reply(world, messages, key, reply)
             }
             Call::Submit(batch) => self.sender.handle_submit_reply(world, messages, batch, reply),
+            Call::Upload(message) => {
+                self.sender.handle_upload_reply(world, messages, message, reply)
+            }
             Call::AwaitOutcomes(batch) => {
                 self.sender.handle_outcomes(world, messages, batch, reply)
             }

@@ -5,14 +5,15 @@ use std::collections::{BTreeMap, VecDeque};
 
 use zoweave_client::types::limits::MAX_WAIT_MS;
 use zoweave_client::types::{
-    ApiError, DeliveryKey, ForAgent, MessageKey, OpenTaskRequest, Outcome, OutcomesRequest,
-    ReceivedMessage, SendRequest, TaskUpdate, UpdateTaskRequest, WaitCondition,
+    ApiError, DeliveryKey, ErrorCode, ForAgent, MessageKey, OpenTaskRequest, Outcome,
+    OutcomesRequest, ReceivedMessage, SendRequest, TaskUpdate, UpdateTaskRequest, WaitCondition,
 };
 use zoweave_node::command::{OutboxCommand, TasksCommand};
 use zoweave_node::{Command, Reply};
 use zoweave_protocol::{AgentId, MessageId, Payload, SendId, TaskId};
 
 use super::Call;
+use super::files::build_upload_command;
 use crate::world::World;
 use crate::{Agent, MessageIndex, Observation};
 
@@ -33,6 +34,8 @@ pub(crate) struct Message {
     /// From the node's answer to the submission.
     send_id: Option<SendId>,
     pub request: MessageRequest,
+    /// The `retry` of the latest attempt.
+    was_retry: bool,
     /// The final outcome, or the node's refusal.
     pub result: Option<Result<Outcome, ApiError>>,
 }
@@ -48,6 +51,8 @@ pub(crate) struct Messages {
 pub(crate) struct Sender {
     unsubmitted: VecDeque<MessageIndex>,
     is_submitting: bool,
+    /// The node lacks the file of the first unsubmitted message. It has what the node has confirmed.
+    upload: Option<Option<u64>>,
     /// Accepted messages whose outcome no open call awaits.
     unwatched: Vec<MessageIndex>,
 }
@@ -76,7 +81,14 @@ impl Messages {
         let key = request.idempotency_fields().0.get_or_insert(format!("message-{}", index.0));
         let id = MessageId::from_idempotency_key(key);
         self.indexes.entry((sender.id, id)).or_default().push(index);
-        self.messages.push(Message { sender, id, send_id: None, request, result: None });
+        self.messages.push(Message {
+            sender,
+            id,
+            send_id: None,
+            request,
+            was_retry: false,
+            result: None,
+        });
         index
     }
 
@@ -102,7 +114,7 @@ impl Messages {
     fn build_command(&mut self, index: MessageIndex) -> Command {
         let message = &mut self.messages[index.0];
         let (agent, request) = (message.sender.name.clone(), message.request.clone());
-        *message.request.idempotency_fields().1 = true;
+        message.was_retry = std::mem::replace(message.request.idempotency_fields().1, true);
         match request {
             MessageRequest::Send(request) => {
                 OutboxCommand::Send(vec![ForAgent { agent, request }]).into()
@@ -117,7 +129,7 @@ impl Messages {
     }
 
     fn is_plain_send(&self, index: MessageIndex) -> bool {
-        matches!(self.get_message(index).request, MessageRequest::Send(_))
+        matches!(&self.get_message(index).request, MessageRequest::Send(request) if request.payload.to_file().is_none())
     }
 }
 
@@ -127,10 +139,18 @@ impl Sender {
     }
 
     pub fn add_due_calls(&mut self, messages: &mut Messages, calls: &mut Vec<(Call, Command)>) {
+        if let Some(stored_bytes) = self.upload.take() {
+            let Message { sender, request, .. } = messages.get_message(self.unsubmitted[0]);
+            let file = request.payload().to_file().expect("only a file is uploaded");
+            let command = build_upload_command(sender.name.clone(), file, stored_bytes);
+            self.is_submitting = true;
+            calls.push((Call::Upload(self.unsubmitted[0]), command.into()));
+        }
         if let Some(first) = self.unsubmitted.pop_front_if(|_| !self.is_submitting) {
             self.is_submitting = true;
             let (mut batch, mut command) = (vec![first], messages.build_command(first));
             while let Command::Outbox(OutboxCommand::Send(items)) = &mut command
+                && messages.is_plain_send(first)
                 && batch.len() < MAX_BATCH_LENGTH
                 && let Some(next) =
                     self.unsubmitted.pop_front_if(|next| messages.is_plain_send(*next))
@@ -185,7 +205,15 @@ impl Sender {
             let is_final = |result: &Result<_, ApiError>| {
                 !result.as_ref().is_err_and(|error| error.code.is_transient())
             };
-            let Some(result) = results.next().filter(is_final) else {
+            let result = results.next();
+            if let Some(Err(ApiError { code: ErrorCode::NeedsUpload, .. })) = &result {
+                // That attempt had no effect.
+                let Message { request, was_retry, .. } = &mut messages.messages[message.0];
+                *request.idempotency_fields().1 = *was_retry;
+                self.upload = Some(None);
+            }
+            let Some(result) = result.filter(|result| is_final(result) && self.upload.is_none())
+            else {
                 self.unsubmitted.insert(retry_count, message);
                 retry_count += 1;
                 continue;
@@ -201,6 +229,29 @@ impl Sender {
             world.record_observation(Observation::MessageSubmitted { message, result });
         }
         retry_count == 0
+    }
+
+    /// Returns whether the node has answered for good. After any other result, the message's next
+    /// submission decides what follows.
+    pub fn handle_upload_reply(
+        &mut self,
+        world: &mut World,
+        messages: &mut Messages,
+        message: MessageIndex,
+        reply: Option<Reply>,
+    ) -> bool {
+        self.is_submitting = false;
+        match reply {
+            Some(Reply::File(status)) => {
+                self.upload = (!status.is_complete).then_some(Some(status.stored_bytes));
+                true
+            }
+            Some(Reply::Error(error)) if error.code == ErrorCode::TooLarge => {
+                self.unsubmitted.pop_front();
+                self.handle_submit_reply(world, messages, vec![message], Some(error.into()))
+            }
+            _ => false,
+        }
     }
 
     /// Returns whether a message of `batch` has become final.

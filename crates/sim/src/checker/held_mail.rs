@@ -7,6 +7,7 @@ use zoweave_protocol::{AgentId, EnvelopeHeader, FailureReason};
 
 use super::message_model::Message;
 use super::{Check, Exemption, Model, ensure};
+use crate::application::files::normalize_payload;
 use crate::history::Record;
 use crate::{Agent, Host, MessageIndex, Observation, Simulation};
 
@@ -58,7 +59,7 @@ impl Simulation {
                 continue;
             };
             let dead_letter = dead_letters.iter().find(|DeadLetter { message: kept, .. }| {
-                (kept.sender, kept.id, &kept.payload)
+                (kept.sender, kept.id, &normalize_payload(&kept.payload))
                     == (message.sender.id, message.id, message.request.payload())
             });
             match outcome.failure.map(|failure| failure.reason) {

@@ -9,6 +9,7 @@ use zoweave_protocol::{AgentId, Failure, Instant};
 use super::message_model::Message;
 use super::model::OUTCOME_BOUND;
 use super::{Check, Exemption, Model, ensure};
+use crate::application::files::is_fetched;
 use crate::history::Record;
 use crate::{Host, MessageIndex, MessageRequest, Observation};
 
@@ -98,6 +99,8 @@ impl MessageCheck {
         ensure!(
             *last <= Some(index)
                 || is_redelivery
+                // Later messages pass a file that is being fetched, unless it belongs to a task.
+                || (received.task.is_none() && is_fetched(&received.payload))
                 || model.apply_exemption(Exemption::ClockError, may_have_expired)
                 || is_unfenced()
                 || model.apply_exemption(

@@ -3,7 +3,7 @@
 use rand::RngExt;
 
 use super::Driver;
-use super::scenarios::FIRST_DRAIN_SEED;
+use super::scenarios::{FIRST_DRAIN_SEED, FIRST_FILE_SEED};
 
 /// An operator cannot drain a member of a smaller group.
 const MIN_HUB_COUNT: usize = 3;
@@ -25,7 +25,7 @@ impl Driver {
     }
 
     pub(super) fn has_drains(&self) -> bool {
-        self.profile.options.seed >= FIRST_DRAIN_SEED
+        (FIRST_DRAIN_SEED..FIRST_FILE_SEED).contains(&self.profile.options.seed)
             && self.simulation.hub_count() >= MIN_HUB_COUNT
     }
 

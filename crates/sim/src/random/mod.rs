@@ -36,7 +36,9 @@ use self::dishonest_home::DishonestHome;
 use self::faults::Repair;
 use self::frame_loss::FrameLoss;
 use self::profile::{Action, Profile, Trigger, Wait};
-pub use self::scenarios::{FIRST_DRAIN_SEED, FIRST_QUORUM_SEED, FIRST_SCENARIO_SEED};
+pub use self::scenarios::{
+    FIRST_DRAIN_SEED, FIRST_FILE_SEED, FIRST_QUORUM_SEED, FIRST_SCENARIO_SEED,
+};
 pub use self::sweep::{Sweep, SweepReport};
 use crate::checker::{Model, Property, Violation, check_records};
 use crate::monitor::Activity;

@@ -22,6 +22,9 @@ pub const FIRST_QUORUM_SEED: u64 = 2 * FIRST_SCENARIO_SEED;
 /// The seeds from this one on take no scenario, and drain hubs.
 pub const FIRST_DRAIN_SEED: u64 = 3 * FIRST_SCENARIO_SEED;
 
+/// The seeds from this one on send files. Every other one takes a scenario.
+pub const FIRST_FILE_SEED: u64 = 9 * FIRST_SCENARIO_SEED;
+
 const SHORT_TTL: Duration = Duration::from_secs(60);
 const LONG_WAIT: Duration = Duration::from_secs(200);
 /// Exceeds the broadcast's shortest retention and its deletion interval.
@@ -69,7 +72,9 @@ impl Scenario {
     ];
 
     pub fn from_seed(seed: u64) -> Option<Self> {
-        if seed >= FIRST_DRAIN_SEED {
+        if let Some(number) = seed.checked_sub(FIRST_FILE_SEED) {
+            return Self::from_seed(FIRST_SCENARIO_SEED + number / 2).filter(|_| number % 2 == 1);
+        } else if seed >= FIRST_DRAIN_SEED {
             return None;
         } else if seed >= FIRST_QUORUM_SEED {
             return Some(Self::Quorum);

@@ -7,15 +7,16 @@ use zoweave_client::types::{
     MoveAgentsRequest, MoveRequest, OpenTaskRequest, RotateRequest, SendRequest, UpdateTaskRequest,
 };
 use zoweave_node::command::{IdentityCommand, PinsCommand};
+use zoweave_protocol::file::FILE_PART_BYTES;
 use zoweave_protocol::wire::lane::MIN_BACKGROUND_BYTES;
-use zoweave_protocol::{Name, TaskId, TaskState};
+use zoweave_protocol::{Name, Payload, TaskId, TaskState};
 
 use super::Driver;
 use super::faults::Repair;
 use super::profile::choose_weighted;
-use super::scenarios::Scenario;
+use super::scenarios::{FIRST_FILE_SEED, Scenario};
 use crate::application::DEFAULT_MAX_IN_FLIGHT;
-use crate::{Agent, ConsumerMode, MessageRequest};
+use crate::{Agent, ConsumerMode, MessageRequest, build_file_payload};
 
 /// Commands take effect whether or not their caller waits for it.
 const NO_WAIT: Duration = Duration::ZERO;
@@ -111,7 +112,7 @@ impl Driver {
         };
         let request = UpdateTaskRequest {
             state: self.rng.random_ratio(1, 6).then_some(final_state),
-            payload: self.format_payload().into(),
+            payload: self.format_payload(),
             ..UpdateTaskRequest::default()
         };
         self.send_request(agents, MessageRequest::UpdateTask(task, request));
@@ -220,10 +221,18 @@ impl Driver {
         self.rng.random_ratio(1, 6).then(|| 1 << self.rng.random_range(2..16))
     }
 
-    /// Every seventh payload is large enough for the background lane.
-    pub(super) fn format_payload(&self) -> String {
+    /// Every seventh payload is large enough for the background lane. With a file seed, every
+    /// other one is a file of up to five parts, and later files repeat the content of earlier ones.
+    pub(super) fn format_payload(&self) -> Payload {
         let number = self.messages.len();
+        if self.profile.options.seed >= FIRST_FILE_SEED && number.is_multiple_of(2) {
+            let size_bytes =
+                [FILE_PART_BYTES + 1, 5 * FILE_PART_BYTES, 100, 2 * FILE_PART_BYTES, 0]
+                    [number / 2 % 5];
+            let payload = build_file_payload(&format!("file {}", number % 20), size_bytes);
+            return Payload { content_type: Some(format!("test/{number}")), ..payload };
+        }
         let padding_length = if number % 7 == 3 { MIN_BACKGROUND_BYTES } else { 0 };
-        format!("payload {number}{}", " ".repeat(padding_length))
+        format!("payload {number}{}", " ".repeat(padding_length)).into()
     }
 }

@@ -12,7 +12,7 @@ use rand::RngExt;
 use zoweave_client::types::EventData;
 use zoweave_hub::{Hub, HubConfig};
 use zoweave_node::keyring::MemoryKeyring;
-use zoweave_node::{Node, NodeConfig, read_claims};
+use zoweave_node::{Node, NodeConfig, read_claims, read_files};
 use zoweave_protocol::federation::{FederationFile, HubLocation};
 use zoweave_protocol::invitation::InvitationId;
 use zoweave_protocol::{
@@ -24,6 +24,7 @@ use zoweave_runtime::{LinkId, RequestId};
 
 pub use self::commands::Agent;
 pub use self::unauthenticated::UnauthenticatedLink;
+use crate::application::files::generate_content;
 use crate::application::{Application, Messages};
 use crate::checker::ExemptionCounts;
 use crate::history::{History, Observation};
@@ -365,6 +366,19 @@ impl Simulation {
             {
                 let claims = read_claims(&process.hardware().disk.take_snapshot().open_store());
                 self.world.record_observation(Observation::ClaimsHeld { claims });
+            }
+            if let Some(zoweave_node::Reply::Polled(response)) = &reply {
+                for file in response.messages.iter().filter_map(|message| message.payload.to_file())
+                {
+                    let store = process.hardware().disk.take_snapshot().open_store();
+                    let copies = read_files(&store, file.sha256);
+                    let expected = generate_content(&file.name, file.size_bytes as usize);
+                    assert!(!copies.is_empty(), "{file:?} was offered before it was durable");
+                    assert!(
+                        copies.iter().all(|copy| *copy == expected),
+                        "{file:?} has other content"
+                    );
+                }
             }
             match application.open_calls.remove(&request) {
                 Some(call) => {

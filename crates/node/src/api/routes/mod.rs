@@ -4,6 +4,7 @@ mod agents;
 mod contacts;
 mod directory;
 mod events;
+mod files;
 mod identities;
 mod inbox;
 mod messages;
@@ -44,6 +45,7 @@ pub(super) fn build_routes() -> Routes {
         .merge(inbox::build_routes())
         .merge(tasks::build_routes())
         .merge(transcripts::build_routes())
+        .merge(files::build_routes())
         .merge(stream::build_routes())
         .merge(submissions::build_routes())
         .merge(identities::build_routes())

@@ -286,6 +286,7 @@ impl Recorder<'_> {
             .filter(|_| copy.task.is_some_and(|part| !part.is_update()))
             .map(|hub_time| hub_time.max(services.now().wall));
         let body_number = self.backlog.add_body(services.store_mut(), key, &copy, &body);
+        add_file(services, key, body_number, &copy, &body);
         InboxMessage {
             arrival_run_time: Some(services.expiry_time().run_time),
             arrival_wall_time,
@@ -366,6 +367,7 @@ impl Recorder<'_> {
                 delete_body(services.store_mut(), &message);
                 services.store_mut().put(&BODIES, &message.body_number, &body);
             }
+            add_file(services, key, message.body_number, &copy, &body);
             self.backlog.replace_copy(key, &mut message, copy);
         }
         self.backlog.link_message(services, key, &mut message, link);
@@ -507,6 +509,24 @@ fn split_accepted_message(
         size_bytes: content.body.size_bytes(),
     };
     (copy, StoredBody { notice: sender.notice, body: content.body })
+}
+
+/// Starts fetching the file that `body` names, if it names one.
+pub(super) fn add_file(
+    services: &mut Services,
+    key: InboxKey,
+    body_number: u64,
+    copy: &AcceptedCopy,
+    body: &StoredBody,
+) {
+    let (message, payload) = ((key.agent, key.sender, key.id), &body.body.payload);
+    services.files.add_received_message(
+        services.context,
+        body_number,
+        message,
+        copy.sender_hub,
+        payload,
+    );
 }
 
 fn has_same_content(

@@ -56,7 +56,7 @@ pub(super) use self::receipt_resealing::ReceiptResealing;
 pub(super) use self::send_comparison::{derive_legacy_send_id, find_answered_expiry, is_claimed};
 use self::superseded_copies::SupersededCopies;
 use self::sweeps::Sweeps;
-pub(super) use self::tables::TaskStream;
+pub(super) use self::tables::{TaskStream, has_body};
 pub(super) use self::task_pages::PageStatus;
 use super::services::Services;
 use super::tasks::{Task, TaskKey};
@@ -194,6 +194,7 @@ impl Inbox {
         backlog.task_results.prune_expired(services);
         self.sweeps.continue_sweeps(backlog, services);
         resealing_timers::continue_resealing_scan(backlog, services, &self.admission);
+        backlog.resume_file_messages(services);
         backlog.resume_pending_checks(services.now().monotonic);
         backlog.requeue_delayed_messages(services);
         unused_queues::fail_requests_of_unused_queues(backlog, services);

@@ -27,7 +27,7 @@ pub(super) enum SenderStatus {
     Rejected(SenderRejection),
 }
 
-/// Checks the access rules, duplicity, the key and the notice's age.
+/// Checks the access rules, duplicity, the key and the notice's age. It awaits an incomplete file.
 pub(super) fn check_sender(
     services: &mut Services,
     key: InboxKey,
@@ -42,7 +42,7 @@ pub(super) fn check_sender(
     if is_blocked(services, key) {
         return SenderStatus::Blocked;
     }
-    if is_withheld(services, key) {
+    if is_withheld(services, key) || services.files.get_progress(message.body_number).is_pending() {
         return SenderStatus::Pending;
     }
     let Services { pins, context, .. } = services;

@@ -5,11 +5,13 @@
 //! So it affects no recorded message, stream or task, and can only become an unverified dead letter.
 
 use zoweave_protocol::content::{MessageBody, MessageContent};
+use zoweave_protocol::file::count_file_parts;
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::{AgentId, Digest, EnvelopeHeader, Instant, Timestamp, codec};
 use zoweave_runtime::Store;
 use zoweave_runtime::store::AdmissionError;
 
+use super::arrival::add_file;
 use super::arrival::build_link;
 use super::backlog::{Backlog, build_unverified_account};
 use super::dead_letters::{has_dead_letter, may_be_lost, withdraw_dead_letter};
@@ -86,7 +88,11 @@ impl SupersededCopies {
             (key, hash),
         );
         self.senders.add_message(key.sender, 0);
-        backlog.resealing_timers.restart_timer(key.sender, io.now.monotonic);
+        // A dead letter gives access to a file that its message includes. No other is fetched.
+        if body.body.payload.to_file().is_some_and(|file| count_file_parts(file.size_bytes) == 1) {
+            add_file(services, key, message.body_number, &message.copy, &body);
+        }
+        backlog.resealing_timers.restart_timer(key.sender, services.now().monotonic);
         Ok(())
     }
 

@@ -176,6 +176,8 @@ pub(super) enum State {
     },
     /// An update that readers take from its task's transcript. It has left its stream.
     InTranscript(Progress),
+    /// Has left its stream until its file is complete.
+    AwaitingFile,
 }
 
 /// Each variant gets its outcome at least as early as those before it.
@@ -406,7 +408,7 @@ impl InboxMessage {
 
     /// Whether the message is in its stream's index once it has an ordinal.
     pub fn is_in_stream(&self) -> bool {
-        !self.is_claimed() && !self.is_in_transcript()
+        !self.is_claimed() && !self.is_in_transcript() && self.state != State::AwaitingFile
     }
 
     pub fn is_claimed(&self) -> bool {
@@ -439,6 +441,10 @@ pub(super) fn try_read_body(
         }
         result => result,
     }
+}
+
+pub fn has_body(store: &Store, body_number: u64) -> bool {
+    store.get_deferred(&BODIES, &body_number).is_some()
 }
 
 pub(super) fn delete_body(store: &mut Store, message: &InboxMessage) {

@@ -55,6 +55,7 @@ use self::tables::{
 pub(super) use self::task_output::find_unread_task;
 use self::withdrawals::Withdrawals;
 use super::expiry::ExpiryIndex;
+use super::files::BodyKey;
 use super::paged_scan::PagedScan;
 use super::services::Services;
 use super::transport::Transmitter;
@@ -273,6 +274,9 @@ impl Outbox {
         let finished = message.to_finished(key, result, services.expiry_time());
         services.store_mut().charge_account(&build_outcome_account(), 0);
         services.store_mut().delete(&BODIES, &message.position);
+        services
+            .files
+            .remove_reference(services.context, BodyKey::Outbox { position: message.position });
         services.store_mut().put(&FINISHED, &key, &finished);
 
         if let Some(name) = services.get_agent_name(agent) {

@@ -20,6 +20,7 @@ use super::clock_correction::{compute_max_accepted_expiry, may_hubs_refuse};
 use super::expiration::{MIN_OUTCOME_RETENTION, MessageRecord, delete_outcome};
 use super::stream::StreamKey;
 use super::tables::{BODIES, FINISHED, FinishedMessage, PENDING, PendingMessage};
+use crate::messaging::files::Reference;
 use crate::messaging::inbox::{find_answered_expiry, is_claimed};
 use crate::messaging::services::Services;
 use crate::messaging::tasks::{get_request_send_id, set_request_send_id};
@@ -243,7 +244,7 @@ impl Outbox {
     pub fn submit_message(
         &mut self,
         services: &mut Services,
-        submission: Submission,
+        mut submission: Submission,
     ) -> Result<Outcome, ApiError> {
         let Submission { agent, id, recipient, ttl, task_deadline, .. } = submission;
         if let Some(state) = services.get_terminal_reason(agent) {
@@ -251,6 +252,12 @@ impl Outbox {
                 format!("agent {} cannot send in the state {state}", submission.agent_name);
             return Err(ApiError::new(ErrorCode::InvalidState, message));
         }
+        let digest = submission.compute_digest();
+        let file = services.files.prepare_payload(
+            services.context,
+            agent,
+            &mut submission.body.payload,
+        )?;
         let stream_key = StreamKey { agent, recipient, queue: submission.queue.clone() };
         let size_bytes = submission.body.size_bytes();
         if let Err(reason) = self.check_capacity(services, &stream_key, &submission) {
@@ -263,7 +270,7 @@ impl Outbox {
         let expires_at = task_deadline.into_iter().fold(accepted_at + ttl, Ord::min);
         let mut send = SendIdentity {
             id: SendId(services.context.io.generate_bytes()),
-            digest: submission.compute_digest(),
+            digest,
             accepted_at,
             accepted_at_run_time: run_time,
             lifetime_ms: expires_at.duration_since(accepted_at).as_millis() as u64,
@@ -308,6 +315,10 @@ impl Outbox {
         };
         if !services.is_active(agent) {
             contacts::record_unverified_send(services.context, (agent, id), message.position);
+        }
+        if let Some(file) = file {
+            let reference = Reference { file, peer: recipient, message_id: id };
+            services.files.add_sent_message(services.context, message.position, reference);
         }
         self.next_position += 1;
         self.accounts.add_message(recipient, message.size_bytes);

@@ -18,7 +18,7 @@ use zoweave_protocol::wire::relay::{
 };
 use zoweave_protocol::{
     AgentId, DecryptionKey, Digest, Envelope, EnvelopeHeader, EnvelopeKey, EnvelopeKind, Instant,
-    PublicKey, Tip, codec,
+    MessageId, PublicKey, Tip, codec,
 };
 use zoweave_runtime::LinkId;
 use zoweave_runtime::flow_control::AckQueue;
@@ -56,6 +56,9 @@ pub struct AcceptedMessage {
     pub is_mailbox_empty: bool,
 }
 
+/// A link, a sender and a recipient. A file's envelopes need no order, so each adds its id.
+type Pair = (LinkId, AgentId, AgentId, Option<MessageId>);
+
 struct Arrival {
     link: LinkId,
     transfer: Transfer,
@@ -67,9 +70,10 @@ struct Arrival {
 }
 
 impl Arrival {
-    fn pair(&self) -> (LinkId, AgentId, AgentId) {
+    fn pair(&self) -> Pair {
         let header = &self.transfer.envelope.header;
-        (self.link, header.sender, header.recipient)
+        let is_file = matches!(header.kind, EnvelopeKind::FileRequest | EnvelopeKind::FileResponse);
+        (self.link, header.sender, header.recipient, is_file.then_some(header.message_id))
     }
 
     fn stream(&self) -> (LinkId, StreamId) {
@@ -137,8 +141,7 @@ pub struct Receiver {
     /// By sender, the arrivals that wait for a lookup of its log.
     deferred: HashMap<AgentId, VecDeque<Arrival>>,
     postponed: Postponed,
-    /// By link, sender and recipient.
-    openings: HashMap<(LinkId, AgentId, AgentId), Opening>,
+    openings: HashMap<Pair, Opening>,
     /// The last flush stopped at [`MAX_MESSAGES_PER_STEP`].
     has_remaining_work: bool,
     unanswered_bytes: usize,
@@ -410,7 +413,7 @@ impl Receiver {
             self.postponed.reported_copies.insert(header.key(), digest);
             self.reject_envelope(services, outbox, header, Rejection::SenderNotVerified, reason);
         }
-        if header.kind == EnvelopeKind::Message
+        if header.kind != EnvelopeKind::Receipt
             || self.postponed.receipt_bytes + arrival.size_bytes > MAX_POSTPONED_RECEIPT_BYTES
         {
             return self
@@ -524,7 +527,7 @@ fn check_recipient(
             Err(Refusal::RecipientNotAttached)
         }
         EnvelopeKind::Message => inbox.admit_stream(services, arrival.stream(), header.message_id),
-        EnvelopeKind::Receipt => Ok(()),
+        EnvelopeKind::Receipt | EnvelopeKind::FileRequest | EnvelopeKind::FileResponse => Ok(()),
     }
 }
 
@@ -560,6 +563,7 @@ fn dispatch_content(
             let content = decode_message(services, &header, content)?;
             services.tasks.handle_peer_fence(services.context, header.sender, content.sender_fence);
             services.receipts.tokens.record_offer(&header, &content);
+            services.files.handle_copy(services.context, &header, &content.body.payload);
             let is_mailbox_empty = arrival.transfer.is_mailbox_empty;
             let accepted = AcceptedMessage { header, sender, content, is_mailbox_empty };
             Ok(inbox.receive_message(services, arrival.stream(), accepted))
@@ -568,6 +572,10 @@ fn dispatch_content(
             let content = ReceiptContent::decode(content)?;
             services.tasks.handle_peer_fence(services.context, header.sender, content.sender_fence);
             outbox.handle_receipt(services, &header, content);
+            Ok(TransferAnswer::ACCEPTED)
+        }
+        EnvelopeKind::FileRequest | EnvelopeKind::FileResponse => {
+            services.files.add_arrival(header, content)?;
             Ok(TransferAnswer::ACCEPTED)
         }
     }
@@ -600,6 +608,8 @@ fn request_new_copy(
             },
         }),
         EnvelopeKind::Receipt => outbox.handle_rejected_receipt(services, header),
+        // The file's recipient repeats its request.
+        EnvelopeKind::FileRequest | EnvelopeKind::FileResponse => {}
     }
     if let Some(agent) = services.get_agent_name(recipient) {
         let event = EventData::EnvelopeRejected { agent, sender, id: message_id, reason };

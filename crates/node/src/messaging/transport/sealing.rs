@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use rand::SeedableRng;
 use zoweave_protocol::codec::{self, SplitEncoding};
 use zoweave_protocol::content::{MessageBody, MessageContent, ReceiptContent};
+use zoweave_protocol::file_transfer::{FilePart, FileRequest, FileResponse};
 use zoweave_protocol::receipt_token::ReceiptToken;
 use zoweave_protocol::sealing::{SealError, SealRequest, Sealer};
 use zoweave_protocol::wire::Lane;
@@ -17,6 +18,7 @@ use zoweave_runtime::store::{DeferredValue, StoreError};
 use super::Transmission;
 use super::credentials::CredentialCache;
 use crate::identity::Attached;
+use crate::messaging::files::StoredPart;
 use crate::messaging::services::Services;
 use crate::pins::Peer;
 
@@ -27,6 +29,10 @@ pub enum Plaintext {
     Withdrawal(Box<MessageContent>),
     /// The stored body replaces the content's.
     Message(Box<MessageContent>, DeferredValue<MessageBody>),
+    FileRequest(FileRequest),
+    MissingFile(FileRequest),
+    /// The stored bytes replace the part's.
+    FilePart(FilePart, DeferredValue<StoredPart>),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -63,6 +69,8 @@ impl Plaintext {
             Self::Token(token) => size_of_val(token),
             Self::Withdrawal(_) => size_of::<MessageContent>(),
             Self::Message(_, body) => body.byte_count(),
+            Self::FileRequest(request) | Self::MissingFile(request) => size_of_val(request),
+            Self::FilePart(_, bytes) => bytes.byte_count(),
         }
     }
 
@@ -74,6 +82,15 @@ impl Plaintext {
             Self::Message(mut content, body) => {
                 content.body = body.load()?;
                 SplitEncoding::new(&content, &content.body.payload.bytes)
+            }
+            Self::FileRequest(request) => codec::encode(&request).into(),
+            Self::MissingFile(request) => codec::encode(&FileResponse::Missing(request)).into(),
+            Self::FilePart(part, bytes) => {
+                let StoredPart(bytes) = bytes.load()?;
+                SplitEncoding::new(
+                    &FileResponse::Part(FilePart { bytes: bytes.clone(), ..part }),
+                    &bytes,
+                )
             }
         })
     }

@@ -61,6 +61,8 @@ pub enum InFlight {
     Message(EnvelopeKey, Option<Name>),
     Receipt(Box<Receipt>),
     Probe(Box<SentProbe>),
+    /// A file's request or part. The file's recipient notices a loss by itself.
+    File,
 }
 
 #[derive(Default)]
@@ -124,6 +126,20 @@ impl Transmitter {
         let size_bytes = plaintext.size_bytes() + MAX_OVERHEAD_BYTES;
         let tag =
             self.reserve_tag(services.now().monotonic, (link, lane), key, size_bytes, in_flight);
+        self.sealing.push(tag, transmission, plaintext);
+    }
+
+    /// Adds a file's request or part to this flush's batch. It advances no state version, since a
+    /// restore may repeat it.
+    pub fn queue_file_transmission(
+        &mut self,
+        now: Instant,
+        transmission: Transmission,
+        plaintext: Plaintext,
+    ) {
+        let Transmission { link, lane, key, .. } = transmission;
+        let size_bytes = plaintext.size_bytes() + MAX_OVERHEAD_BYTES;
+        let tag = self.reserve_tag(now, (link, lane), key, size_bytes, InFlight::File);
         self.sealing.push(tag, transmission, plaintext);
     }
 
@@ -243,7 +259,9 @@ impl Transmitter {
         let Transmission { link, lane, key, queue_tag, .. } = transmission;
         let Some(window) = self.windows.get_mut(&link) else { return };
         let ack_delay_ms = match key.kind {
-            EnvelopeKind::Message => MESSAGE_ACK_DELAY_MS,
+            EnvelopeKind::Message | EnvelopeKind::FileRequest | EnvelopeKind::FileResponse => {
+                MESSAGE_ACK_DELAY_MS
+            }
             EnvelopeKind::Receipt => RECEIPT_ACK_DELAY_MS,
         };
         self.total_bytes[lane] -= window.unanswered_bytes(lane);

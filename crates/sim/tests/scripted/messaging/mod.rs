@@ -7,6 +7,7 @@ mod damaged_payloads;
 mod dead_letters;
 mod delivery;
 mod expiry;
+mod files;
 mod final_outcomes;
 mod flow_control;
 mod inbox_limits;

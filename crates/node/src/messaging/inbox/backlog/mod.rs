@@ -5,6 +5,7 @@
 //! remove a message are private to it.
 
 mod accounts;
+mod files;
 mod gaps;
 mod order;
 mod outcomes;
@@ -326,7 +327,10 @@ impl Backlog {
     fn add_to_indexes(&mut self, key: InboxKey, message: &InboxMessage) {
         self.add_to_order(key, message);
         match &message.state {
-            State::Queued | State::AwaitingCopy | State::AwaitingOwner { .. } => {}
+            State::Queued
+            | State::AwaitingCopy
+            | State::AwaitingOwner { .. }
+            | State::AwaitingFile => {}
             State::Delayed => self.delays.set(key, Instant::default()),
             State::Stranded { .. } => self.accounts.add_stranded(key, &message.copy),
             State::InTranscript(progress) => {
@@ -345,7 +349,10 @@ impl Backlog {
         let position = message.position.unwrap_or_default();
         self.remove_from_order(store, key, message);
         match std::mem::replace(&mut message.state, State::Queued) {
-            State::Queued | State::AwaitingCopy | State::AwaitingOwner { .. } => {}
+            State::Queued
+            | State::AwaitingCopy
+            | State::AwaitingOwner { .. }
+            | State::AwaitingFile => {}
             State::Delayed => self.delays.cancel(&key),
             State::Stranded { .. } => self.accounts.remove_stranded(key, &message.copy),
             State::InTranscript(progress) => {

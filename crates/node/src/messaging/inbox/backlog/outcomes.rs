@@ -6,6 +6,7 @@ use zoweave_protocol::content::TaskPart;
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::{AgentId, Failure, FailureReason};
 
+use super::files::find_file_failure;
 use super::{Backlog, build_finished_account};
 use crate::messaging::inbox::claim_markers::{find_lost_failure, is_still_released};
 use crate::messaging::inbox::dead_letters::{has_dead_letter, may_be_lost, withdraw_dead_letter};
@@ -61,6 +62,8 @@ impl Backlog {
             Some(FailureReason::OutcomeUnknown)
         } else if is_blocked(services, key) {
             Some(FailureReason::Blocked)
+        } else if let Some(reason) = find_file_failure(services, message) {
+            Some(reason)
         } else {
             find_fenced_task_reason(services, key, message)
         }
@@ -167,6 +170,7 @@ impl Backlog {
         self.remove_from_indexes(services.store(), key, message);
         self.accounts.release_message(key, &message.copy);
         services.store_mut().delete(&UNFINISHED, &key);
+        services.files.handle_inbox_outcome(services.context, message.body_number);
         if message.dead_letter_reason.is_some() {
             self.retried_messages.remove(&key);
             services.store_mut().delete(&UNCHECKED_RETRIES, &message.body_number);

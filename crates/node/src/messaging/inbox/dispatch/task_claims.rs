@@ -74,7 +74,9 @@ fn find_claimable_update(
         // A worker's cancellation must not end the task before its earlier updates arrive.
         _ if message.ordinal.is_none() && role == Some(TaskRole::Requester) => false,
         State::AwaitingOwner { .. } => true,
-        State::AwaitingCopy | State::Stranded { .. } | State::Delayed => false,
+        State::AwaitingCopy | State::Stranded { .. } | State::Delayed | State::AwaitingFile => {
+            false
+        }
         // A consumer that can take the earlier messages gets the update after them.
         _ => !consumer.has_demand_in(key.agent, &message.copy.queue),
     };
