@@ -158,7 +158,7 @@ impl Application {
         &self,
         request: &PollRequest,
     ) -> zoweave_client::Result<PollResponse> {
-        let client = &self.process.client;
+        let client = &self.client;
         match (client.poll_inbox(request).await, &request.agents) {
             (Err(error), Some(agents)) if error.code() == Some(ErrorCode::NotFound) => {
                 let names = client.list_agents().await?.into_iter().map(|info| info.name);
@@ -237,7 +237,7 @@ impl Application {
         let keys = request.messages.clone();
         loop {
             if let Ok(statuses) =
-                self.process.client.settle_messages(Settlement::Acknowledge, &request).await
+                self.client.settle_messages(Settlement::Acknowledge, &request).await
             {
                 let mut statuses = statuses.into_iter();
                 request.messages.retain(|_| statuses.next() == Some(SettleStatus::Unconfirmed));

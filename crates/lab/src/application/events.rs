@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use zoweave_client::types::limits::MAX_BATCH_ITEMS;
@@ -14,6 +15,7 @@ use zoweave_protocol::{FailureReason, TaskState};
 use super::{Application, TaskSide};
 use crate::cluster::{format_agent_name, parse_agent_name};
 use crate::history::{self, Pin, Record, Rejection, TaskEnd};
+use crate::plan::ProcessKey;
 use crate::run::parse_forgery_id;
 
 impl Application {
@@ -28,14 +30,19 @@ impl Application {
     }
 
     async fn read_events(&self, request: &mut EventsRequest) -> zoweave_client::Result<Infallible> {
-        let mut connection = self.process.client.connect_to_events(request).await?;
+        let mut connection = self.client.connect_to_events(request).await?;
         loop {
             let response = connection.receive_events().await?;
             if request.cursor.replace(response.cursor).is_none() {
-                self.reconciliation.notify_one();
+                self.handle_gap();
             }
             self.record_events(response.events);
         }
+    }
+
+    fn handle_gap(&self) {
+        self.gap_count.fetch_add(1, Ordering::SeqCst);
+        self.reconciliation.notify_one();
     }
 
     pub(super) async fn reconcile_on_request(self: Arc<Self>) {
@@ -75,8 +82,10 @@ impl Application {
                         recorder.append(history::Recovery { time, agent, node, raised });
                     }
                 }
-                EventData::Alert { alert } => self.context.record_alert(self.process.key, alert),
-                EventData::Gap => self.reconciliation.notify_one(),
+                EventData::Alert { alert } => {
+                    self.context.record_alert(ProcessKey::Node(node), alert)
+                }
+                EventData::Gap => self.handle_gap(),
                 _ => {}
             }
         }
@@ -131,7 +140,7 @@ impl Application {
 
     /// Asks for the state of everything that the application awaits.
     async fn reconcile_state(&self) -> zoweave_client::Result<()> {
-        let client = &self.process.client;
+        let client = &self.client;
         let (pending, open_tasks) = {
             let tracker = self.tracker.lock().unwrap();
             (Vec::from_iter(tracker.pending.clone()), tracker.open_tasks.clone())

@@ -12,11 +12,13 @@ mod submission;
 mod tracker;
 mod worker;
 
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinHandle;
+use zoweave_client::Client;
 
 pub use self::consumer::Consumer;
 pub use self::payload::build_payload;
@@ -25,6 +27,7 @@ use self::rotation::RotationQueues;
 pub use self::submission::{Operation, Outgoing};
 pub use self::tracker::{InterruptedTask, OpenTask, TaskSide, Tracker};
 use crate::cluster::Process;
+use crate::plan::ProcessKey;
 use crate::run::Context;
 
 /// The pause before a failed call to a running node is repeated.
@@ -34,13 +37,17 @@ const LONG_POLL_MILLISECONDS: u64 = 120_000;
 
 pub struct Application {
     pub node: u32,
-    pub process: Arc<Process>,
+    pub client: Client,
+    /// Absent if the node has replicas. It then never counts as down, and each call is repeated until one answers.
+    pub process: Option<Arc<Process>>,
     pub tracker: Mutex<Tracker>,
     pub consumers: Vec<Consumer>,
     context: Arc<Context>,
     outgoing: mpsc::UnboundedSender<Outgoing>,
     /// Signals that events may have been missed.
     reconciliation: Notify,
+    /// Counts the gaps in the node's events.
+    gap_count: AtomicU64,
     rotation_queues: RotationQueues,
 }
 
@@ -55,12 +62,14 @@ impl Application {
         let (outgoing, receiver) = mpsc::unbounded_channel();
         let application = Arc::new(Self {
             node,
-            process: context.cluster.get_node(node).clone(),
+            client: context.cluster.get_node_client(node).clone(),
+            process: context.cluster.find_process(ProcessKey::Node(node)).cloned(),
             tracker: Mutex::new(tracker),
             consumers,
             context: context.clone(),
             outgoing,
             reconciliation: Notify::new(),
+            gap_count: AtomicU64::new(0),
             rotation_queues: Default::default(),
         });
         context.spawn_until_stopped(application.clone().follow_events());
@@ -77,9 +86,15 @@ impl Application {
 
     /// Waits until a call that has just failed is worth repeating.
     async fn wait_before_retry(&self) {
-        if self.process.get_state().is_ready {
+        if self.is_node_ready() {
             tokio::time::sleep(RETRY_DELAY).await;
         }
-        self.process.wait_until(|state| state.is_ready).await;
+        if let Some(process) = &self.process {
+            process.wait_until(|state| state.is_ready).await;
+        }
+    }
+
+    fn is_node_ready(&self) -> bool {
+        self.process.as_ref().is_none_or(|process| process.get_state().is_ready)
     }
 }

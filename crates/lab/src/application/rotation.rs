@@ -84,7 +84,7 @@ impl Application {
         kind: RotationKind,
     ) -> Vec<AgentInfo> {
         let (recorder, node) = (&self.context.recorder, self.node);
-        if !self.process.get_state().is_ready {
+        if !self.is_node_ready() {
             return Vec::new();
         }
         if let RotationKind::Move { hub } = kind {
@@ -134,7 +134,7 @@ impl Application {
 
     /// A move to the agent's own hub succeeds without an event, so it is not recorded as a rotation.
     async fn remove_agents_of_hub(&self, agents: &mut BTreeSet<u32>, hub: u32) {
-        for info in self.process.client.list_agents().await.unwrap_or_default() {
+        for info in self.client.list_agents().await.unwrap_or_default() {
             if self.context.cluster.keys.find_home_hub(&info) == Some(hub)
                 && let Some(agent) = parse_agent_name(&info.name)
             {
@@ -148,7 +148,7 @@ impl Application {
         agents: &BTreeSet<u32>,
         kind: RotationKind,
     ) -> Result<BatchResults<AgentInfo>, Error> {
-        let client = &self.process.client;
+        let client = &self.client;
         let agents = agents.iter().copied().map(format_agent_name);
         match kind {
             RotationKind::Keys { emergency, replace_secret: all } => {

@@ -48,9 +48,7 @@ struct Backlog {
 impl Application {
     /// Queues a message. A message for a node that is down is refused, unless it continues a task.
     pub fn send_message(&self, message: Outgoing) {
-        if self.process.get_state().is_ready
-            || matches!(message.operation, Operation::UpdateTask { .. })
-        {
+        if self.is_node_ready() || matches!(message.operation, Operation::UpdateTask { .. }) {
             self.tracker.lock().unwrap().unanswered_count += 1;
             let _ = self.outgoing.send(message);
         } else {
@@ -84,7 +82,7 @@ impl Application {
                     queue.return_messages(unanswered);
                 }
                 _ = retry_timer.tick(), if !queue.backlogs.is_empty() => {
-                    if self.process.get_state().is_ready {
+                    if self.is_node_ready() {
                         queue.release_backlogs();
                     }
                 }

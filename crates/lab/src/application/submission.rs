@@ -1,6 +1,7 @@
 //! Hands one batch of messages to the node, and records its answers.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use tokio::sync::mpsc;
 use zoweave_client::Error;
@@ -89,8 +90,8 @@ impl Application {
     /// All `messages` have the same kind of operation.
     async fn submit_messages(self: &Arc<Self>, mut messages: Vec<Outgoing>) -> Vec<Outgoing> {
         let payloads = self.prepare_messages(&mut messages);
-        let (start_count, called) =
-            (self.process.get_state().start_count, self.context.recorder.now());
+        let (gap_count, called) =
+            (self.gap_count.load(Ordering::SeqCst), self.context.recorder.now());
         let call = self.call_node(&messages, payloads);
         let (replies, call_error) = match self.context.stop.run_until_cancelled(call).await {
             Some(Ok(replies)) => (replies, None),
@@ -115,7 +116,8 @@ impl Application {
                 self.schedule_cancellation(&message);
             }
             accepted.extend(reply);
-            match error.map_or(Some(Answer::Accepted), |error| classify_error(&message, error)) {
+            let classify = |error| classify_error(&message, error, self.process.is_none());
+            match error.map_or(Some(Answer::Accepted), classify) {
                 Some(answer) => answers.push((message, answer)),
                 None => unanswered.push(message),
             }
@@ -126,7 +128,7 @@ impl Application {
         self.record_answers(answers);
         self.record_replies(accepted);
         // A restart's gap in the events may have been handled before these answers were tracked.
-        if has_failed_update || self.process.get_state().start_count != start_count {
+        if has_failed_update || self.gap_count.load(Ordering::SeqCst) != gap_count {
             self.reconciliation.notify_one();
         }
         unanswered
@@ -207,7 +209,7 @@ impl Application {
                 }
             }
         }
-        let client = &self.process.client;
+        let client = &self.client;
         if !sends.is_empty() {
             let results = client.send_messages(&sends).await?;
             return Ok(send_indexes
@@ -336,10 +338,10 @@ impl Application {
 }
 
 /// Returns `None` if the call must be repeated.
-fn classify_error(message: &Outgoing, error: &Error) -> Option<Answer> {
+fn classify_error(message: &Outgoing, error: &Error, has_replicas: bool) -> Option<Answer> {
     let is_new =
         message.called.is_none() && !matches!(message.operation, Operation::UpdateTask { .. });
-    if is_new && matches!(error, Error::Connect { .. }) {
+    if is_new && !has_replicas && matches!(error, Error::Connect { .. }) {
         return Some(Answer::Refused);
     }
     let code = error.code().map_or("invalid_response".to_owned(), |code| code.to_string());

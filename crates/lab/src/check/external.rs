@@ -86,9 +86,15 @@ fn apply_fault(
     if kind == Kind::Loss {
         faults.add_gap(host, -NEVER..NEVER);
     }
+    for replica in
+        topology.list_replicas().filter(|&replica| topology.get_replica_host(replica) == host)
+    {
+        faults.add_takeover(replica.node, interval.start);
+    }
     for process in topology.list_processes(host) {
         let is_beside_hub = matches!(process, ProcessKey::Node(_))
-            && topology.placement.nodes == NodePlacement::WithHub;
+            && topology.placement.nodes == NodePlacement::WithHub
+            && !topology.has_replicas();
         let process_faults = faults.get_mut(process);
         if kind != Kind::Partition || !is_beside_hub {
             process_faults.impaired.add_interval(interval.clone());

@@ -10,7 +10,7 @@ pub(super) type Interval = Range<Time>;
 
 /// A set of possibly overlapping intervals.
 #[derive(Debug, Clone, Default)]
-pub(super) struct Intervals(Vec<Interval>);
+pub(super) struct Intervals(pub Vec<Interval>);
 
 #[derive(Debug, Default)]
 pub(super) struct ProcessFaults {
@@ -61,6 +61,18 @@ impl Intervals {
         other.0.iter().for_each(|interval| self.add_interval(interval.clone()));
     }
 
+    pub fn intersect(&self, other: &Self) -> Self {
+        let mut common = Self::default();
+        for first in &self.0 {
+            let parts = other
+                .0
+                .iter()
+                .map(|second| first.start.max(second.start)..first.end.min(second.end));
+            parts.filter(|part| !part.is_empty()).for_each(|part| common.add_interval(part));
+        }
+        common
+    }
+
     pub fn overlaps(&self, start: Time, end: Time) -> bool {
         self.0.iter().any(|interval| interval.start <= end && start < interval.end)
     }
@@ -83,7 +95,7 @@ impl Intervals {
 
 impl ProcessFaults {
     /// `records` are one process's, in time order.
-    fn new(records: &[(usize, &Process)], is_clone: bool) -> Self {
+    pub fn new(records: &[(usize, &Process)], is_clone: bool) -> Self {
         let mut faults = Self::default();
         let find_end = |position: usize, is_end: fn(&Change) -> bool| {
             let later = records[position..].iter().find(|(_, record)| is_end(&record.change));
@@ -131,6 +143,7 @@ impl ProcessFaults {
                 Change::Started
                 | Change::Ready
                 | Change::Current { .. }
+                | Change::Activated { .. }
                 | Change::Resumed
                 | Change::Reconnected => {}
             }
@@ -206,6 +219,7 @@ impl Faults {
                 _ => {}
             }
         }
+        faults.add_replica_faults(history, topology);
         faults
     }
 

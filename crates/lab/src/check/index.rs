@@ -253,6 +253,9 @@ fn is_within_plan(record: &Record, plan: &Plan) -> bool {
             start.cosigners.len() == plan.topology.hub_count as usize
                 && start.cosigners.iter().flatten().all(|&hub| is_hub(hub))
         }
+        Record::Replica(record) => {
+            is_node(record.node) && record.replica < plan.topology.replicas_per_node
+        }
         Record::Submission(record) => is_node(record.node) && is_agent(record.recipient),
         Record::Handler(record) => {
             is_node(record.node) && is_node(record.sender_node) && is_agent(record.recipient)

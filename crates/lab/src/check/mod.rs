@@ -14,6 +14,7 @@ mod index;
 mod notices;
 mod phase_metrics;
 mod recovery_metrics;
+mod replicas;
 mod restores;
 mod revocation_metrics;
 mod tasks;
@@ -26,7 +27,7 @@ use anyhow::Result;
 pub use self::duplicity::EVIDENCE_TIMEOUT;
 pub use self::external::ExternalFaults;
 use self::index::Index;
-use crate::history::{Change, History, Process, Record, SECOND, Time};
+use crate::history::{Change, History, Process, Record, Replica, SECOND, Time};
 use crate::plan::Plan;
 use crate::report::{Category, ResourceTotals, Summary};
 
@@ -95,7 +96,8 @@ impl Checker<'_> {
         let mut resources: BTreeMap<(&str, u32), ResourceTotals> = BTreeMap::new();
         for (line_index, line) in index.list_covered_lines() {
             match &line.record {
-                Record::Process(Process { change: Change::Exited { .. }, .. }) => {
+                Record::Process(Process { change: Change::Exited { .. }, .. })
+                | Record::Replica(Replica { change: Change::Exited { .. }, .. }) => {
                     self.report(Category::UnexpectedExit, "a process exited", [line_index]);
                 }
                 Record::LabError(_) => {

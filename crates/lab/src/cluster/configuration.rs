@@ -25,22 +25,27 @@ pub(super) struct Configurator<'a> {
 }
 
 impl Configurator<'_> {
-    /// Returns a client of the process's HTTP port. Only a hub uses `link_address`.
+    /// Returns a client of the process's HTTP port. Only a hub and a replica have a `link_address`.
     pub fn write_files(
         &self,
         process: ProcessKey,
         directory: &Path,
-        http_address: SocketAddr,
-        link_address: impl FnOnce(u32) -> SocketAddr,
+        (http_address, http_dial_address): &(SocketAddr, String),
+        link_address: Option<SocketAddr>,
     ) -> Result<Client> {
         std::fs::create_dir_all(directory.join("secrets"))?;
         let write_file =
             |name: &str, text: String| std::fs::write(directory.join(name), text + "\n");
-        let token = hex::encode(rand::random::<[u8; 32]>());
+        let token = match process {
+            ProcessKey::Node(node) if link_address.is_some() => self.keys.derive_api_token(node),
+            _ => hex::encode(rand::random::<[u8; 32]>()),
+        };
         let mut config = self.build_common_config(process);
         match process {
             ProcessKey::Hub(hub) => {
-                config.insert("listen".into(), link_address(hub).to_string().into());
+                config.extend(
+                    link_address.map(|address| ("listen".into(), address.to_string().into())),
+                );
                 config.insert("admin_listen".into(), http_address.to_string().into());
                 write_file("secrets/admin.token", token.clone())?;
                 write_file(
@@ -51,6 +56,10 @@ impl Configurator<'_> {
             ProcessKey::Node(node) => {
                 let layout = self.plan.topology.get_node(node);
                 config.insert("listen".into(), http_address.to_string().into());
+                config.extend(
+                    link_address
+                        .map(|address| ("replica_listen".into(), address.to_string().into())),
+                );
                 if self.plan.scenario.topology.link_per_agent_hubs.contains(&layout.hub) {
                     config.insert("agents_per_link".into(), 1.into());
                 }
@@ -68,7 +77,7 @@ impl Configurator<'_> {
             }
         }
         write_file(&format!("{}.toml", process.kind()), config.to_string())?;
-        Ok(Client::new(&format!("http://{http_address}"), &token)?)
+        Ok(Client::new(&format!("http://{http_dial_address}"), &token)?)
     }
 
     fn build_common_config(&self, process: ProcessKey) -> Table {

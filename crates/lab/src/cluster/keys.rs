@@ -78,6 +78,15 @@ impl Keys {
         derive_secret(self.seed, node)
     }
 
+    pub(super) fn derive_seed(&self, purpose: &str) -> [u8; 32] {
+        derive_bytes(self.seed, purpose)
+    }
+
+    /// The replicas of `node` and its application can be on different hosts.
+    pub(super) fn derive_api_token(&self, node: u32) -> String {
+        hex::encode(self.derive_seed(&format!("token {node}")))
+    }
+
     pub fn get_hub_id(&self, hub: u32) -> HubId {
         self.federation.hubs()[hub as usize].id
     }

@@ -20,8 +20,8 @@ use zoweave_launcher::directories::{remove_directory, replace_directory};
 use zoweave_runtime::files::rename_durably;
 
 use super::configuration::get_init_arguments;
-use super::{Workspace, files};
-use crate::history::{Change, MILLISECOND, Recorder, Time};
+use super::{Workspace, files, replicas};
+use crate::history::{self, Change, MILLISECOND, Recorder, Time};
 use crate::plan::ProcessKey;
 use crate::plan::random::PlanRng;
 
@@ -35,6 +35,8 @@ const PANIC_EXIT_CODE: i32 = 101;
 
 pub struct Process {
     pub key: ProcessKey,
+    /// The index among its node's replicas, if that has any.
+    pub replica: Option<u32>,
     pub directory: PathBuf,
     /// A node's local API, or a hub's admin API.
     pub client: Client,
@@ -59,6 +61,8 @@ pub struct ProcessState {
     pub backup_time: Option<Time>,
     /// The prober still awaits notices that it asked this hub for at its start.
     pub is_being_probed: bool,
+    /// When this replica was first seen to be active, while it is.
+    pub(super) active_since: Option<Time>,
     /// The CPU time of the earlier processes, in clock ticks.
     pub(super) earlier_cpu_ticks: u64,
     is_being_killed: bool,
@@ -75,9 +79,13 @@ struct Control {
     throttle_count: u32,
 }
 
+pub(super) fn format_name(key: ProcessKey, replica: Option<u32>) -> String {
+    replica.map_or_else(|| key.to_string(), |index| format!("{key}-replica-{index}"))
+}
+
 impl Process {
     pub(super) fn new(
-        key: ProcessKey,
+        (key, replica): (ProcessKey, Option<u32>),
         directory: PathBuf,
         client: Client,
         workspace: Arc<Workspace>,
@@ -85,7 +93,7 @@ impl Process {
     ) -> Self {
         let (state, control) = (watch::Sender::default(), Mutex::default());
         let server = workspace.create_server(key.role(), &directory).into();
-        Self { key, directory, client, state, control, server, workspace, recorder }
+        Self { key, replica, directory, client, state, control, server, workspace, recorder }
     }
 
     pub fn data_directory(&self) -> PathBuf {
@@ -94,6 +102,33 @@ impl Process {
 
     pub fn get_state(&self) -> ProcessState {
         *self.state.borrow()
+    }
+
+    pub fn format_name(&self) -> String {
+        format_name(self.key, self.replica)
+    }
+
+    pub fn record_change_at(&self, time: Time, change: Change) {
+        match self.replica {
+            Some(replica) => self.recorder.append(history::Replica {
+                time,
+                node: self.key.index(),
+                replica,
+                change,
+            }),
+            None => self.recorder.append(history::Process { time, process: self.key, change }),
+        }
+    }
+
+    /// Setup is not recorded: every process but a clone is ready at the first record.
+    pub(super) fn record_change(&self, change: Change) {
+        if self.recorder.is_running() {
+            self.record_change_at(self.now(), change);
+        }
+    }
+
+    pub(super) fn now(&self) -> Time {
+        self.recorder.now()
     }
 
     pub async fn wait_until(&self, condition: impl FnMut(&ProcessState) -> bool) -> ProcessState {
@@ -117,8 +152,10 @@ impl Process {
         control.generation += 1;
         if let Some(pid) = self.get_state().pid {
             let cpu_ticks = super::resources::read_cpu_ticks(pid);
-            self.state.send_modify(|state| (state.is_ready, state.is_being_killed) = (false, true));
-            self.recorder.record_change(self.key, Change::Killed);
+            self.state.send_modify(|state| {
+                (state.is_ready, state.active_since, state.is_being_killed) = (false, None, true)
+            });
+            self.record_change(Change::Killed);
             self.send_signal(signal);
             // A paused process handles no SIGTERM.
             self.send_signal(Signal::CONT);
@@ -133,10 +170,12 @@ impl Process {
         let control = self.control.lock().await;
         self.get_state().pid?;
         if self.get_state().pause_count == 0 {
-            self.recorder.record_change(self.key, Change::Paused);
+            self.record_change(Change::Paused);
             self.send_signal(Signal::STOP);
         }
-        self.state.send_modify(|state| state.pause_count += 1);
+        self.state.send_modify(|state| {
+            (state.pause_count, state.active_since) = (state.pause_count + 1, None)
+        });
         Some(control.generation)
     }
 
@@ -146,7 +185,7 @@ impl Process {
             self.state.send_modify(|state| state.pause_count = state.pause_count.saturating_sub(1));
             if self.get_state().pause_count == 0 {
                 self.send_signal(Signal::CONT);
-                self.recorder.record_change(self.key, Change::Resumed);
+                self.record_change(Change::Resumed);
             }
         }
     }
@@ -171,8 +210,8 @@ impl Process {
         control.disconnect_count =
             control.disconnect_count.saturating_add_signed(if is_active { 1 } else { -1 });
         match (is_active, control.disconnect_count) {
-            (true, 1) => self.recorder.record_change(self.key, Change::Disconnected),
-            (false, 0) => self.recorder.record_change(self.key, Change::Reconnected),
+            (true, 1) => self.record_change(Change::Disconnected),
+            (false, 0) => self.record_change(Change::Reconnected),
             _ => {}
         }
     }
@@ -195,7 +234,7 @@ impl Process {
         snapshot: Option<(&Path, Time)>,
         change: Change,
     ) -> Result<()> {
-        self.recorder.record_change(self.key, change);
+        self.record_change(change);
         self.state.send_modify(|state| {
             state.rollback_count += 1;
             state.backup_time = snapshot.map(|(_, time)| time);
@@ -218,16 +257,13 @@ impl Process {
         if !self.data_directory().exists() {
             return Ok(());
         }
-        self.recorder.record_change(self.key, Change::Corrupted);
+        self.record_change(Change::Corrupted);
         self.state.send_modify(|state| state.is_corrupted = true);
         Ok(files::flip_bits(&self.data_directory(), rng)?)
     }
 
     pub fn set_clock_offset(&self, milliseconds: i64) -> Result<()> {
-        self.recorder.record_change(
-            self.key,
-            Change::Skewed { offset: milliseconds.saturating_mul(MILLISECOND) },
-        );
+        self.record_change(Change::Skewed { offset: milliseconds.saturating_mul(MILLISECOND) });
         Ok(std::fs::write(self.directory.join(CLOCK_OFFSET_FILE), milliseconds.to_string())?)
     }
 
@@ -244,9 +280,11 @@ impl Process {
         let _ = self.lock_server().send_signal(signal);
     }
 
-    /// A process that is new or was wiped refuses to start without a store.
+    /// A process that is new or was wiped refuses to start without a store, unless it joins as a standby.
     async fn create_missing_store(&self) -> Result<()> {
-        if self.data_directory().exists() {
+        let is_joining =
+            self.replica.is_some_and(|index| index > 0 || self.get_state().rollback_count > 0);
+        if is_joining || self.data_directory().exists() {
             return Ok(());
         }
         if self.get_state().rollback_count > 0 {
@@ -270,7 +308,7 @@ impl Process {
     }
 
     fn spawn_child(self: &Arc<Self>) -> Result<()> {
-        self.recorder.record_change(self.key, Change::Started);
+        self.record_change(Change::Started);
         let mut server = self.lock_server();
         self.workspace
             .start_server(&mut server)
@@ -295,11 +333,12 @@ impl Process {
             let is_refusal = is_corrupted && exit_code.is_some_and(|code| code != PANIC_EXIT_CODE);
             let status = status.map_or_else(|error| error.to_string(), |status| status.to_string());
             let exit = Change::Exited { status: format!("{status}: {}", self.read_log_excerpt()) };
-            self.recorder.record_change(self.key, if is_refusal { Change::Killed } else { exit });
+            self.record_change(if is_refusal { Change::Killed } else { exit });
         }
         self.state.send_modify(|state| {
             (state.pid, state.is_ready, state.pause_count, state.is_being_killed) =
                 (None, false, 0, false);
+            state.active_since = None;
         });
         if !is_being_killed && self.recorder.is_running() {
             self.restart_after_exit()
@@ -323,16 +362,19 @@ impl Process {
     }
 
     async fn wait_for_readiness(&self) {
-        while self.client.get::<IgnoredAny>("/v1/status").await.is_err() {
+        let path = if self.replica.is_some() { replicas::STATUS_PATH } else { "/v1/status" };
+        while self.client.get::<IgnoredAny>(path).await.is_err() {
             tokio::time::sleep(READINESS_POLL_INTERVAL).await;
         }
         self.state.send_modify(|state| {
             if !state.is_being_killed {
                 state.is_ready = true;
-                self.recorder.record_change(self.key, Change::Ready);
+                self.record_change(Change::Ready);
             }
         });
-        if matches!(self.key, ProcessKey::Hub(_)) && self.get_state().rollback_count > 0 {
+        if self.replica.is_some() {
+            self.watch_role().await;
+        } else if matches!(self.key, ProcessKey::Hub(_)) && self.get_state().rollback_count > 0 {
             self.wait_for_catch_up().await;
         }
     }
@@ -346,6 +388,6 @@ impl Process {
         };
         let recovered_event_count =
             status["groups"][0]["recovered_event_count"].as_u64().unwrap_or(0);
-        self.recorder.record_change(self.key, Change::Current { recovered_event_count });
+        self.record_change(Change::Current { recovered_event_count });
     }
 }

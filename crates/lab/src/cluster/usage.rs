@@ -30,7 +30,7 @@ pub struct UsageSampler {
     machine: Counts,
     lab: Counts,
     /// By the process and its `start_count`, since each start resets the counters.
-    processes: BTreeMap<(ProcessKey, u64), Counts>,
+    processes: BTreeMap<(ProcessKey, Option<u32>, u64), Counts>,
 }
 
 impl UsageSampler {
@@ -52,13 +52,17 @@ impl UsageSampler {
             add_increases("machine", &mut self.machine, read_machine_counts());
             add_increases("lab", &mut self.lab, read_process_counts(rustix::process::getpid()));
             for (process, pid, start_count) in &running {
-                let previous = self.processes.entry((process.key, *start_count)).or_default();
+                let previous =
+                    self.processes.entry((process.key, process.replica, *start_count)).or_default();
                 add_increases(process.key.kind(), previous, read_process_counts(*pid));
             }
         });
         let requests = running.into_iter().map(|(process, _, start_count)| async move {
             let counts = tokio::time::timeout(METRICS_TIMEOUT, fetch_metrics(&process)).await;
-            ((process.key, start_count), counts.ok().and_then(Result::ok).unwrap_or_default())
+            (
+                (process.key, process.replica, start_count),
+                counts.ok().and_then(Result::ok).unwrap_or_default(),
+            )
         });
         let mut results =
             stream::iter(Vec::from_iter(requests)).buffer_unordered(CONCURRENT_REQUEST_COUNT);

@@ -58,6 +58,7 @@ define_records!(
     End,
     Marker,
     Process,
+    Replica,
     Partition,
     Submission,
     Outcome,
@@ -141,6 +142,15 @@ pub struct Process {
     pub change: Change,
 }
 
+/// Replaces [`Process`] for a node with replicas.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Replica {
+    pub time: Time,
+    pub node: u32,
+    pub replica: u32,
+    pub change: Change,
+}
+
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Change {
@@ -155,6 +165,10 @@ pub enum Change {
     /// A hub that was restored or wiped has caught up on all its agents.
     Current {
         recovered_event_count: u64,
+    },
+    /// A replica was seen to be active in a new term.
+    Activated {
+        term: u64,
     },
     Paused,
     Resumed,

@@ -7,10 +7,7 @@ use std::time::{Duration, SystemTime};
 use tokio::time::Instant;
 use zoweave_protocol::Timestamp;
 
-use super::{
-    Change, End, HistoryWriter, LabError, MILLISECOND, NEVER, Process, Time, convert_to_time,
-};
-use crate::plan::ProcessKey;
+use super::{End, HistoryWriter, LabError, MILLISECOND, NEVER, Time, convert_to_time};
 
 pub struct Recorder {
     writer: HistoryWriter,
@@ -77,13 +74,6 @@ impl Recorder {
     /// Returns `None` once `time` has come.
     pub fn compute_remaining(&self, time: Time) -> Option<Duration> {
         u64::try_from(time - self.now()).ok().map(Duration::from_micros)
-    }
-
-    /// Setup is not recorded: every process but a clone is ready at the first record.
-    pub fn record_change(&self, process: ProcessKey, change: Change) {
-        if self.is_running() {
-            self.append(Process { time: self.now(), process, change });
-        }
     }
 
     pub fn record_error(&self, error: &anyhow::Error) {

@@ -16,7 +16,7 @@ pub struct Hosts {
     /// Names or IPv4 addresses, in the same order on every host.
     names: Vec<String>,
     pub index: u32,
-    /// The lab's own port. A host's hubs listen on the ports after it.
+    /// The lab's own port. A host's hubs and replicas listen on the ports after it.
     base_port: u16,
     /// Host `i` is in region `i % regions.len()`. Empty if the hosts have no regions.
     regions: Vec<String>,
@@ -51,10 +51,15 @@ impl Hosts {
 
     /// Returns the address that the hub listens on if it runs here, and the one that others dial.
     pub fn get_hub_addresses(&self, hub: u32) -> Result<(SocketAddr, String)> {
-        let port = u16::try_from(u32::from(self.base_port) + 1 + hub / self.count()).with_context(
-            || format!("--base-port {} leaves no port for hub {hub}", self.base_port),
-        )?;
-        Ok((self.get_listen_address(port), self.get_address(hub % self.count(), port)))
+        self.get_addresses(hub % self.count(), 1 + hub / self.count())
+    }
+
+    /// As [`Self::get_hub_addresses`], for the port of `host` that is `offset` after the lab's own.
+    pub fn get_addresses(&self, host: u32, offset: u32) -> Result<(SocketAddr, String)> {
+        let port = u16::try_from(u32::from(self.base_port) + offset).with_context(|| {
+            format!("--base-port {} leaves fewer than {offset} ports", self.base_port)
+        })?;
+        Ok((self.get_listen_address(port), self.get_address(host, port)))
     }
 
     fn get_address(&self, host: u32, port: u16) -> String {

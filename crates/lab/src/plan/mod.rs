@@ -19,7 +19,7 @@ use rand_distr::Zipf;
 pub use self::phases::{Phase, find_phase, list_phases};
 use self::random::{PlanRng, Ranking, derive_rng};
 use self::selection::{Resolver, SelectorUse};
-pub use self::topology::{NodeLayout, NodePlacement, Placement, ProcessKey, Topology};
+pub use self::topology::{NodeLayout, NodePlacement, Placement, ProcessKey, ReplicaKey, Topology};
 pub use self::traffic::{MessageNumber, MessageStream, PlannedMessage, TrafficPlan, draw_size};
 use crate::scenario::{Action, HistoryLength, Scenario, ScenarioError};
 

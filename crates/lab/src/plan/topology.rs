@@ -17,6 +17,13 @@ pub enum ProcessKey {
     Node(u32),
 }
 
+/// One of the processes of a node with replicas.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ReplicaKey {
+    pub node: u32,
+    pub index: u32,
+}
+
 /// How the processes are divided among hosts. Hub `i` runs on host `i % host_count`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
@@ -41,6 +48,7 @@ pub struct Topology {
     pub hub_count: u32,
     pub operator_count: u32,
     pub agent_count: u32,
+    pub replicas_per_node: u32,
     pub placement: Placement,
     /// Ordered by hub, followed by the clones.
     pub nodes: Vec<NodeLayout>,
@@ -76,6 +84,7 @@ impl Topology {
             hub_count: section.hubs,
             operator_count: section.operators.unwrap_or(section.hubs),
             agent_count: section.agents,
+            replicas_per_node: section.replicas_per_node,
             placement,
             nodes,
         }
@@ -127,6 +136,7 @@ impl Topology {
         node.instances.start + (agent - node.agents.start)
     }
 
+    /// Of a node with replicas, it returns the host of the application.
     pub fn get_host(&self, process: ProcessKey) -> u32 {
         let index = match (process, self.placement.nodes) {
             (ProcessKey::Hub(hub), _) => hub,
@@ -141,6 +151,23 @@ impl Topology {
             }
         };
         index % self.placement.host_count
+    }
+
+    pub fn has_replicas(&self) -> bool {
+        self.replicas_per_node > 1
+    }
+
+    /// Lists none if each node is one process.
+    pub fn list_replicas(&self) -> impl Iterator<Item = ReplicaKey> {
+        let nodes = (0..self.nodes.len() as u32).filter(|_| self.has_replicas());
+        nodes.flat_map(|node| {
+            (0..self.replicas_per_node).map(move |index| ReplicaKey { node, index })
+        })
+    }
+
+    /// The replicas run on the hosts after the application's, so that each of them fails separately.
+    pub fn get_replica_host(&self, ReplicaKey { node, index }: ReplicaKey) -> u32 {
+        (self.get_host(ProcessKey::Node(node)) + 1 + index) % self.placement.host_count
     }
 
     pub fn find_agent_host(&self, agent: u32) -> u32 {

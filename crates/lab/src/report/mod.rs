@@ -27,8 +27,8 @@ use crate::scenario::{Scenario, ScenarioError, Traffic};
 
 const PROMISES: [Category; 5] =
     [Category::P1, Category::P2, Category::P3, Category::P4, Category::P5];
-const ALERT_NAMES: [&str; 6] =
-    ["duplicity", "clone", "rollback", "restored", "unconfirmed", "unverifiable"];
+const ALERT_NAMES: [&str; 7] =
+    ["duplicity", "clone", "rollback", "restored", "unconfirmed", "unverifiable", "takeover"];
 
 /// docs/lab-report.md describes each field.
 #[derive(Debug, Serialize)]

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use futures_util::future::join_all;
 use rustix::process::Signal;
 
@@ -88,7 +88,7 @@ impl Executor {
     }
 
     async fn begin_step(self: &Arc<Self>, step_index: usize, step: &Step) {
-        let Context { plan, cluster, recorder, .. } = &*self.context;
+        let Context { plan, recorder, .. } = &*self.context;
         match *plan.get_action(step) {
             Action::Rotate { emergency, replace_secret, .. } => {
                 self.start_rotations(step, RotationKind::Keys { emergency, replace_secret });
@@ -115,7 +115,8 @@ impl Executor {
                 });
             }
             _ => {
-                let processes = step.processes.iter().filter_map(|&key| cluster.find_process(key));
+                let processes =
+                    step.processes.iter().flat_map(|&key| self.select_processes(step, key));
                 let tasks = processes.map(|process| {
                     tokio::spawn(self.clone().act_on_process(step_index, process.clone()))
                 });
@@ -131,6 +132,23 @@ impl Executor {
             let theft = tokio::spawn(self.context.stop.clone().run_until_cancelled_owned(theft));
             let _ = tokio::time::timeout(THEFT_TIMEOUT, theft).await;
         }
+    }
+
+    /// Of a node's replicas, most actions affect only the active one. A later restore may find any of them
+    /// active, so each is backed up.
+    fn select_processes(&self, step: &Step, key: ProcessKey) -> Vec<&Arc<Process>> {
+        let Context { plan, cluster, recorder, .. } = &*self.context;
+        let is_for_all =
+            matches!(plan.get_action(step), Action::Start { .. } | Action::Backup { .. });
+        let processes = Vec::from_iter(cluster.list_processes(key).filter(|process| {
+            is_for_all
+                || process.replica.is_none()
+                || process.was_active_before(convert_to_time(step.at))
+        }));
+        if processes.is_empty() && plan.topology.placement.host_count == 1 {
+            recorder.record_error(&anyhow!("no replica of {key} was active at {:?}", step.at));
+        }
+        processes
     }
 
     async fn act_on_process(

@@ -38,7 +38,8 @@ pub(super) async fn drain_run(executor: &Executor, is_run_drained: impl AsyncFn(
     let forked_agents =
         context.plan.list_target_agents(|action| matches!(action, Action::Fork { .. }));
     let hubs: Vec<_> = context.cluster.hubs().filter(|(_, process)| is_running(process)).collect();
-    let restored_nodes = (context.cluster.nodes())
+    let restored_nodes = (executor.applications.values())
+        .filter_map(|application| Some((application.node, application.process.as_ref()?)))
         .filter(|(_, process)| is_running(process) && process.get_state().rollback_count > 0);
     tokio::join!(
         join_all(hubs.iter().map(|&(hub, _)| prober::wait_for_evidence(
@@ -63,8 +64,10 @@ fn is_running(process: &Process) -> bool {
 
 /// A node that stays down or paused can finish nothing.
 fn count_unfinished(executor: &Executor) -> u64 {
-    let applications =
-        executor.applications.values().filter(|application| is_running(&application.process));
+    let applications = executor
+        .applications
+        .values()
+        .filter(|application| application.process.as_deref().is_none_or(is_running));
     applications
         .map(|application| application.tracker.lock().unwrap().count_unfinished() as u64)
         .sum()

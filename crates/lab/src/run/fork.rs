@@ -34,7 +34,7 @@ pub(super) async fn fork_log(
         let prior_state =
             KeyState::from_verified_event(log.last().context("the log has no rotation")?);
         let name = format_agent_name(agent);
-        let secrets = read_secrets(&application.process.directory);
+        let secrets = read_secrets(&context.cluster.get_node(application.node).directory);
         let secret = secrets.iter().find(|secret| secret.can_rotate(name.as_str(), &prior_state));
         let other_secret = RotationSecret::from_bytes(rand::random());
         let statement = Statement { fence: prior_state.fence, reason: RotationReason::Routine };

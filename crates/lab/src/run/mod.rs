@@ -195,9 +195,7 @@ async fn drive_run(
 ) -> Result<()> {
     let mut trackers = earlier.rebuild_trackers(&context);
     let (mut applications, mut send_tasks) = (BTreeMap::new(), Vec::new());
-    for (node, consumers) in
-        Consumer::plan_consumers(&context.plan, context.cluster.nodes().map(|(node, _)| node))
-    {
+    for (node, consumers) in Consumer::plan_consumers(&context.plan, context.cluster.list_nodes()) {
         let tracker = trackers.remove(&node).unwrap_or_default();
         let (application, send_task) = Application::start(&context, node, consumers, tracker);
         applications.insert(node, application);

@@ -14,9 +14,7 @@ use zoweave_protocol::{TaskId, Timestamp};
 use super::Context;
 use crate::application::{InterruptedTask, OpenTask, TaskSide, Tracker};
 use crate::cluster::format_agent_name;
-use crate::history::{
-    Answer, Change, Clock, Gap, History, Process, Record, SECOND, Time, read_wall_clock,
-};
+use crate::history::{Answer, Change, Clock, Gap, History, Record, SECOND, Time, read_wall_clock};
 use crate::plan::{MessageNumber, ProcessKey};
 use crate::scenario::Scenario;
 
@@ -83,11 +81,7 @@ impl EarlierHistory {
         for process in context.cluster.processes() {
             let has_data = process.data_directory().exists();
             let is_clone = matches!(process.key, ProcessKey::Node(node) if context.plan.topology.get_node(node).clone_of.is_some());
-            context.recorder.append(Process {
-                time: since.unwrap_or(0),
-                process: process.key,
-                change: Change::Killed,
-            });
+            process.record_change_at(since.unwrap_or(0), Change::Killed);
             if !has_data && !is_clone {
                 process.wipe_data()?;
             }
@@ -106,8 +100,8 @@ impl EarlierHistory {
             Record::Handler(handler) => Some(handler.sender),
             _ => None,
         });
-        let own_agents = (context.cluster.nodes())
-            .flat_map(|(node, _)| context.plan.topology.get_node(node).agents.clone());
+        let own_agents = (context.cluster.list_nodes())
+            .flat_map(|node| context.plan.topology.get_node(node).agents.clone());
         let agents: HashSet<u32> = own_agents.chain(peers).collect();
         agents.into_par_iter().for_each(|agent| _ = context.cluster.keys.get_agent_id(agent));
     }

@@ -9,13 +9,13 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
-use zoweave_client::types::{AgentInfo, BatchResults, RotateAgentsRequest};
+use zoweave_client::types::{AgentInfo, BatchResults, ReplicationStatus, RotateAgentsRequest};
 use zoweave_client::{Client, Error};
 use zoweave_protocol::Name;
 
 use super::Context;
 use super::progress::Phase;
-use crate::cluster::{Process, ResourceSampler, format_agent_name};
+use crate::cluster::{Process, REPLICA_STATUS_PATH, ResourceSampler, format_agent_name};
 use crate::history::{Record, Rotation, Time};
 use crate::plan::ProcessKey;
 
@@ -45,7 +45,12 @@ pub(super) async fn start_processes(processes: Vec<&Arc<Process>>) -> Result<()>
         let start = process.wait_until(|state| state.is_ready || state.pid.is_none());
         let is_ready =
             tokio::time::timeout(SETUP_TIMEOUT, start).await.is_ok_and(|state| state.is_ready);
-        ensure!(is_ready, "{} did not start:\n{}", process.key, process.read_log_excerpt());
+        ensure!(
+            is_ready,
+            "{} did not start:\n{}",
+            process.format_name(),
+            process.read_log_excerpt()
+        );
         phase.bar.inc(1);
         Ok(())
     };
@@ -67,10 +72,12 @@ pub(super) async fn set_up_federation(context: &Context) -> Result<Vec<Record>> 
     if let Some(process) = processes.iter().find(|process| process.data_directory().exists()) {
         bail!("{} holds the data of an earlier run", process.directory.display());
     }
+    for founder in processes.iter().filter(|process| process.replica == Some(0)) {
+        founder.mark_as_founder()?;
+    }
     start_processes(processes).await?;
 
-    let mut nodes: Vec<u32> =
-        context.cluster.nodes().map(|(node, _)| node).filter(is_original).collect();
+    let mut nodes: Vec<u32> = context.cluster.list_nodes().filter(is_original).collect();
     // Concurrent nodes should have different hubs.
     nodes.sort_by_key(|node| node.reverse_bits());
     let agent_count = nodes.iter().map(|&node| topology.get_node(node).agents.len() as u64).sum();
@@ -82,6 +89,10 @@ pub(super) async fn set_up_federation(context: &Context) -> Result<Vec<Record>> 
     if rotation_count > 0 {
         let phase = Phase::start("building key histories", rotation_count);
         records = run_on_nodes(context, &nodes, phase, build_histories).await?.concat();
+    }
+    if topology.has_replicas() {
+        let phase = Phase::start("synchronizing replicas", nodes.len() as u64);
+        run_on_nodes(context, &nodes, phase, wait_for_replicas).await?;
     }
     wait_until_idle(context).await;
     if let Some(process) =
@@ -104,10 +115,14 @@ async fn run_on_nodes<T>(
     };
     let run_on_node = async |&node: &u32| {
         let describe_node = || {
-            format!(
-                "cannot set up node-{node}, whose log ends with:\n{}",
-                context.cluster.get_node(node).read_log_excerpt()
-            )
+            let logs = context.cluster.list_processes(ProcessKey::Node(node)).map(|process| {
+                format!(
+                    "\nthe log of {} ends with:\n{}",
+                    process.format_name(),
+                    process.read_log_excerpt()
+                )
+            });
+            format!("cannot set up node-{node}{}", String::from_iter(logs))
         };
         set_up_node(context, node, &runner).await.with_context(describe_node)
     };
@@ -117,7 +132,7 @@ async fn run_on_nodes<T>(
 }
 
 async fn create_agents(context: &Context, node: u32, runner: &BatchRunner) -> Result<()> {
-    let client = &context.cluster.get_node(node).client;
+    let client = context.cluster.get_node_client(node);
     let agents = context.plan.topology.get_node(node).agents.clone().collect();
     let create = async |names: Vec<Name>| client.create_agents(&names, SETUP_TIMEOUT).await;
     for (agent, info) in call_until_witnessed(agents, runner, create).await? {
@@ -126,12 +141,26 @@ async fn create_agents(context: &Context, node: u32, runner: &BatchRunner) -> Re
     Ok(())
 }
 
+async fn wait_for_replicas(context: &Context, node: u32, runner: &BatchRunner) -> Result<()> {
+    let (client, deadline) =
+        (context.cluster.get_node_client(node), Instant::now() + SETUP_TIMEOUT);
+    loop {
+        let status = client.get::<ReplicationStatus>(REPLICA_STATUS_PATH).await;
+        if status.as_ref().is_ok_and(ReplicationStatus::is_complete) {
+            runner.progress.inc(1);
+            return Ok(());
+        }
+        ensure!(Instant::now() < deadline, "its replicas are not synchronized: {status:?}");
+        tokio::time::sleep(BACKPRESSURE_DELAY).await;
+    }
+}
+
 async fn build_histories(
     context: &Context,
     node: u32,
     runner: &BatchRunner,
 ) -> Result<Vec<Record>> {
-    let client: &Client = &context.cluster.get_node(node).client;
+    let client: &Client = context.cluster.get_node_client(node);
     let all_agents = context.plan.topology.get_node(node).agents.clone();
     let lengths = context.plan.draw_history_lengths(node);
     let get_length = |agent: u32| lengths[(agent - all_agents.start) as usize];

@@ -113,7 +113,8 @@ pub enum Action {
         restart_after: Duration,
     },
     Wipe {
-        hubs: HubSelector,
+        hubs: Option<HubSelector>,
+        nodes: Option<Selector>,
         #[serde(default, with = "humantime_serde")]
         restart_after: Duration,
     },
@@ -205,12 +206,12 @@ impl Action {
             | Self::ThrottleCpu { hubs, .. }
             | Self::Backup { hubs, .. }
             | Self::Restore { hubs, .. }
+            | Self::Wipe { hubs, .. }
             | Self::SkewClock { hubs, .. }
             | Self::Corrupt { hubs, .. } => hubs.as_ref(),
-            Self::Partition { hubs, .. }
-            | Self::Delay { hubs, .. }
-            | Self::Wipe { hubs, .. }
-            | Self::Fork { hubs, .. } => Some(hubs),
+            Self::Partition { hubs, .. } | Self::Delay { hubs, .. } | Self::Fork { hubs, .. } => {
+                Some(hubs)
+            }
             _ => None,
         }
     }
@@ -226,6 +227,7 @@ impl Action {
             | Self::ThrottleCpu { nodes, .. }
             | Self::Backup { nodes, .. }
             | Self::Restore { nodes, .. }
+            | Self::Wipe { nodes, .. }
             | Self::SkewClock { nodes, .. }
             | Self::Corrupt { nodes, .. } => nodes.as_ref(),
             Self::Disconnect { nodes, .. } | Self::Clone { nodes, .. } => Some(nodes),

@@ -68,6 +68,8 @@ pub struct TopologySection {
     pub agents: u32,
     #[serde(default = "get_default_agents_per_node")]
     pub agents_per_node: u32,
+    #[serde(default = "get_default_replicas_per_node")]
+    pub replicas_per_node: u32,
     #[serde(default)]
     pub hub_size_exponent: f64,
     #[serde(default)]
@@ -240,6 +242,10 @@ impl Default for PayloadSize {
     fn default() -> Self {
         Self::Fixed { value: ByteSize::kib(1) }
     }
+}
+
+fn get_default_replicas_per_node() -> u32 {
+    1
 }
 
 fn get_default_agents_per_node() -> u32 {

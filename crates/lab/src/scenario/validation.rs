@@ -47,6 +47,7 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), ScenarioError
     }
     for (index, event) in scenario.events.iter().enumerate() {
         validate_event(event, scenario.topology.hubs)
+            .and_then(|()| validate_replica_action(&event.action, &scenario.topology))
             .map_err(|problem| ScenarioError::new(format!("event {}", index + 1), problem))?;
     }
     for expectation in &scenario.expectations {
@@ -62,6 +63,10 @@ fn validate_topology(topology: &TopologySection) -> Result<(), String> {
     require_condition(topology.hubs >= 2, "hubs must be at least 2")?;
     require_condition(topology.operators != Some(0), "operators must be at least 1")?;
     require_condition(topology.agents_per_node > 0, "agents_per_node must be at least 1")?;
+    require_condition(
+        (1..=3).contains(&topology.replicas_per_node),
+        "replicas_per_node must be from 1 to 3",
+    )?;
     require_non_negative("hub_size_exponent", topology.hub_size_exponent)?;
     for &hub in &topology.link_per_agent_hubs {
         require_hub_index("link_per_agent_hubs", hub, topology.hubs)?;
@@ -147,6 +152,20 @@ fn validate_event(event: &Event, hub_count: u32) -> Result<(), String> {
         Action::Move { to, .. } => require_hub_index("to", to, hub_count),
         _ => Ok(()),
     }
+}
+
+fn validate_replica_action(action: &Action, topology: &TopologySection) -> Result<(), String> {
+    let needs_single_process = matches!(
+        action,
+        Action::Clone { .. }
+            | Action::Disconnect { .. }
+            | Action::Fork { .. }
+            | Action::Impersonate { .. }
+            | Action::LimitBandwidth { nodes: Some(_), .. }
+            | Action::Move { .. }
+    );
+    let problem = format!("{} needs replicas_per_node = 1", action.name());
+    require_condition(!needs_single_process || topology.replicas_per_node == 1, &problem)
 }
 
 fn require_condition(condition: bool, problem: &str) -> Result<(), String> {

@@ -69,6 +69,25 @@ fn crash_of_nodes_together_with_their_hubs_is_no_restore() {
     assert_eq!(report["alerts"]["unconfirmed"], 0);
 }
 
+/// Host 0 has all applications, host 1 their active replicas, and host 2 the standbys.
+#[test]
+fn replacement_of_the_active_replicas_host_fails_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    let topology = "agents = 30, hub_agents = { 0 = 15, 3 = 15 }, replicas_per_node = 2";
+    let crash = Crash { host: 1, observed_host: 0, is_replaced: true };
+    run_with_crash(directory, 240, &SCENARIO.replace("agents = 30", topology), crash);
+
+    let check = LabProcess::start(directory, "check 0.jsonl 1.jsonl 2.jsonl --report report.json");
+    assert_eq!(check.wait_for_exit(), Some(0));
+    let report: Value =
+        serde_json::from_slice(&std::fs::read(directory.join("report.json")).unwrap()).unwrap();
+    assert_eq!(report["traffic"]["messages"]["delivered_fraction"], 1.0);
+    assert_eq!(report["traffic"]["messages"]["refused"], 0);
+    assert_eq!(report["traffic"]["tasks"]["tasks"]["failed"], serde_json::json!({}));
+    assert_eq!(report["alerts"]["takeover"], 2);
+}
+
 #[test]
 fn regions_of_the_hosts_spread_each_group() {
     let scenario = Scenario::parse(&SCENARIO.replace("hubs = 6", "hubs = 18")).unwrap();
@@ -149,16 +168,23 @@ async fn drift_from_the_first_offset_raises_the_clock_error() {
     }
 }
 
-/// Returns the report. Host `i` has an address in `127.(first_subnet + i).0.0/16`.
-fn run_and_compare_checks(first_subnet: u8, events: &[&str]) -> Value {
-    let directory = tempfile::tempdir().unwrap();
-    let directory = directory.path();
-    let scenario = format!("{SCENARIO}event = [{}]", events.join(", "));
+struct Crash {
+    host: u8,
+    /// The crash follows this host's tenth outcome.
+    observed_host: u8,
+    /// Whether the host loses its files.
+    is_replaced: bool,
+}
+
+/// Returns the hosts' addresses and the start time. Host `i` has an address in `127.(first_subnet + i).0.0/16`.
+fn run_with_crash(
+    directory: &Path,
+    first_subnet: u8,
+    scenario: &str,
+    Crash { host: crashed_host, observed_host, is_replaced }: Crash,
+) -> (String, u64) {
     std::fs::write(directory.join("scenario.toml"), scenario).unwrap();
     std::os::unix::fs::symlink(&*ZOWEAVE_BINARY, directory.join("zoweave")).unwrap();
-    let read_file = |name: &str| std::fs::read_to_string(directory.join(name)).unwrap_or_default();
-    let run_lab = |arguments: &str| LabProcess::start(directory, arguments).wait_for_exit();
-
     let [_, _, high, low] = std::process::id().to_be_bytes();
     let addresses = Vec::from_iter(
         (0..HOST_COUNT).map(|host| format!("127.{}.{high}.{low}", first_subnet + host)),
@@ -173,14 +199,38 @@ fn run_and_compare_checks(first_subnet: u8, events: &[&str]) -> Value {
         LabProcess::start(directory, &arguments)
     };
     let mut labs: Vec<_> = (0..HOST_COUNT).map(start_host).collect();
-    wait_until(|| read_file("2.jsonl").matches("{\"outcome\"").count() >= 10);
-    labs.pop();
+    let history_path = directory.join(format!("{observed_host}.jsonl"));
     wait_until(|| {
-        let is_closed = |port| std::net::TcpStream::connect((&*addresses[2], port)).is_err();
-        is_closed(7501) && is_closed(7502)
+        let history = std::fs::read_to_string(&history_path).unwrap_or_default();
+        history.matches("{\"outcome\"").count() >= 10
     });
-    labs.push(start_host(2));
+    labs.remove(crashed_host.into());
+    wait_until(|| {
+        let address = &*addresses[usize::from(crashed_host)];
+        (7501..=7510).all(|port| std::net::TcpStream::connect((address, port)).is_err())
+    });
+    if is_replaced {
+        std::fs::remove_dir_all(directory.join(crashed_host.to_string())).unwrap();
+        std::fs::remove_file(directory.join(format!("{crashed_host}.jsonl"))).unwrap();
+    }
+    labs.push(start_host(crashed_host));
     labs.into_iter().for_each(|lab| assert_eq!(lab.wait_for_exit(), Some(0)));
+    (hosts, start_time)
+}
+
+/// Returns the report.
+fn run_and_compare_checks(first_subnet: u8, events: &[&str]) -> Value {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    let scenario = format!("{SCENARIO}event = [{}]", events.join(", "));
+    let (hosts, start_time) = run_with_crash(
+        directory,
+        first_subnet,
+        &scenario,
+        Crash { host: 2, observed_host: 2, is_replaced: false },
+    );
+    let read_file = |name: &str| std::fs::read_to_string(directory.join(name)).unwrap_or_default();
+    let run_lab = |arguments: &str| LabProcess::start(directory, arguments).wait_for_exit();
 
     let start_check = |host: u8| {
         let arguments = format!("check {host}.jsonl --hosts {hosts} --summary {host}.json");

@@ -28,6 +28,7 @@ define_scenario_tests!(
     hub_restore,
     node_restore,
     partitioned_restore,
+    replica_loss,
     site_crash,
     slow_members,
     three_areas,

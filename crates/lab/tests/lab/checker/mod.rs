@@ -164,6 +164,27 @@ fn promise_that_was_never_exercised_shows_checked_0() {
 }
 
 #[test]
+fn wiped_replica_explains_no_failure_and_no_alert() {
+    let build_faults = |node| {
+        [Change::Killed, Change::Wiped]
+            .map(|change| Record::from(Replica { time: 2 * SECOND, node, replica: 0, change }))
+    };
+    let faults = [0, 1].map(build_faults).concat();
+    let failure = build_outcome(3, 0, Some((FailureReason::OutcomeUnknown, true)));
+    let alert = build_alert(3, Node(0), AlertKind::Restored);
+    for (records, expected_problem) in [
+        (build_delivery(1, 0), None),
+        (vec![build_submission(1, 0).into(), failure], Some("no fault explains a failure")),
+        (vec![alert], Some("no fault explains this restored alert")),
+    ] {
+        let history = format_history(&[&faults[..], &records].concat());
+        let result = check_text(&history.replace("hubs = 2,", "hubs = 2, replicas_per_node = 2,"));
+        assert_eq!(result.exit_code, Some(expected_problem.is_some().into()), "{}", result.output);
+        assert!(result.output.contains(expected_problem.unwrap_or("passed")), "{}", result.output);
+    }
+}
+
+#[test]
 fn history_with_crlf_and_byte_order_mark_gives_the_same_report() {
     let records = build_delivery(1, 0);
     let text = format!("\u{feff}{}\r\n", format_history(&records).replace('\n', "\r\n"));
