@@ -1,4 +1,4 @@
-"""The two scenarios. Each has its own federation and history, and injects faults under load."""
+"""The scenarios. Each has its own federation and history, and injects faults under load."""
 
 import asyncio
 import signal
@@ -23,6 +23,7 @@ from audit.faults import (
     fork,
     membership,
     outages,
+    replicas,
     restores,
     session_log,
     streams,
@@ -31,15 +32,18 @@ from audit.faults.context import Context, Fault
 from audit.harness.federation import Federation
 from audit.harness.network import Network
 from audit.harness.process import DEFAULT_NOTICE_TTL_MS, HISTORY_FILE, Environment
+from audit.harness.replicas import add_replicated_node
 from audit.harness.scanning import scan_files
 from audit.history import get_time_ms
 from audit.settings import HUB_COUNT
 from audit.workload.load import Load
 from audit.workload.probes import probe_api, probe_unknown_recipient
 
-SCENARIOS = ("general", "failover")
+SCENARIOS = ("general", "failover", "replicas")
 HOME_HUB_INDEXES = (0, 1, 2, 0)
 AGENTS_PER_NODE = 3
+# Of the nodes in the `replicas` scenario.
+REPLICA_COUNTS = (2, 2, 3)
 
 LOSSLESS_FAULTS: list[Fault] = [
     outages.kill_node,
@@ -97,7 +101,24 @@ FAILOVER_OUTAGES: list[Fault] = [
 # Drawn only while `duration_s` lasts. The other faults of their phases include their steps.
 EXTRA_RESTORES: list[Fault] = [session_log.restore_node_alone]
 EXTRA_OUTAGES: list[Fault] = [failover.kill_home_hub, outages.kill_node_and_hub]
+
+# The two phases of the replicas scenario.
+REPLICA_OUTAGES: list[Fault] = [
+    replicas.kill_replicas,
+    replicas.terminate_replicas,
+    replicas.pause_replicas,
+    replicas.isolate_replicas,
+    replicas.empty_replicas,
+    replicas.roll_back_replicas,
+    replicas.separate_replicas,
+    replicas.disable_replica_and_hub,
+    replicas.interrupt_takeovers,
+    replicas.kill_all_replicas,
+]
+REPLICA_RESTORES: list[Fault] = [replicas.lose_all_replicas]
 ALL_FAULTS = [
+    *REPLICA_OUTAGES,
+    *REPLICA_RESTORES,
     *LOSSY_FAULTS,
     *EXTRA_FAULTS,
     *LONG_FAULTS,
@@ -148,8 +169,12 @@ async def _record_scenario(name: str, options: Options, directory: Path) -> None
                 notice_ttl_ms=environment.notice_ttl_ms,
                 may_lose_entries=is_general,
             )
-            run_scenario = _run_general_scenario if is_general else _run_failover_scenario
-            await run_scenario(await _start_federation(environment), options)
+            run_scenario = {
+                "general": _run_general_scenario,
+                "failover": _run_failover_scenario,
+                "replicas": _run_replicas_scenario,
+            }[name]
+            await run_scenario(await _start_federation(environment, name == "replicas"), options)
 
 
 async def _run_general_scenario(federation: Federation, options: Options) -> None:
@@ -192,17 +217,41 @@ async def _run_failover_scenario(federation: Federation, options: Options) -> No
     await _stop_federation(federation)
 
 
+async def _run_replicas_scenario(federation: Federation, options: Options) -> None:
+    """Inject faults that leave each node one current replica, and then the loss of all."""
+    environment, duration_s = federation.environment, options.duration_s
+    async with asyncio.TaskGroup() as task_group:
+        load = Load(federation, task_group, options.seed, options.message_rate)
+        context = Context(federation, load, Random(options.seed))
+        for node in federation.nodes:
+            load.start_application(node, federation.get_agents(node))
+        for phase, faults, share in (
+            ("lossless_phase", REPLICA_OUTAGES, 0.9),
+            ("restore_phase", REPLICA_RESTORES, 0.1),
+        ):
+            started_at = get_time_ms()
+            async with load.generate_traffic(emergency_share=0):
+                await _inject_faults(context, options, faults, [], duration_s * share)
+            environment.add_record(phase, started_at)
+        await _finish_load(context)
+    await _stop_federation(federation)
+
+
 async def _stop_federation(federation: Federation) -> None:
     for processes in (federation.nodes, federation.hubs):
         await asyncio.gather(*(process.stop(signal.SIGTERM) for process in processes))
     scan_files(federation.environment)
 
 
-async def _start_federation(environment: Environment) -> Federation:
+async def _start_federation(environment: Environment, has_replicas: bool) -> Federation:
     federation = Federation(environment)
     await federation.start_hubs(HUB_COUNT)
-    for hub_index in HOME_HUB_INDEXES:
-        await federation.add_node(federation.hubs[hub_index], AGENTS_PER_NODE)
+    if has_replicas:
+        for hub, replica_count in zip(federation.hubs, REPLICA_COUNTS, strict=False):
+            await add_replicated_node(federation, hub, AGENTS_PER_NODE, replica_count)
+    else:
+        for hub_index in HOME_HUB_INDEXES:
+            await federation.add_node(federation.hubs[hub_index], AGENTS_PER_NODE)
     await federation.wait_until_ready()
     await asyncio.gather(*(process.create_backup() for process in federation.processes))
     return federation

@@ -12,7 +12,7 @@ FAILOVER_DELAYS_PER_NOTICE_TTL = 24
 
 
 def check_alert_causes(observations: Observations) -> Iterator[Case]:
-    """An injected fault explains each alert, except two kinds that a slow host can cause."""
+    """An injected fault explains each alert, except the kinds that a slow host can cause."""
     groups = group_records(
         observations["alert"],
         lambda alert: (alert.process, alert["kind"], alert.data.get("agent"), alert["raised_at"]),
@@ -60,6 +60,8 @@ def _is_explained(observations: Observations, alert: Record) -> bool:
             return bool(raised_at - fault_started_at >= ROUNDS_FAILING_DELAY_MS)
         case "failover":
             return _follows_hub_outage(observations, alert)
+        case "takeover":
+            return any(term.process == alert.process for term in observations["term"])
         case _:
             return False
 

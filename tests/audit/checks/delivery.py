@@ -148,7 +148,7 @@ def check_outbox_durability(observations: Observations) -> Iterator[Case]:
         for outcome in outcomes[send.store, send["number"]]:
             has_crashed = any(
                 stop.store == send.store and send.ended_at < stop.ended_at < outcome.started_at
-                for stop in observations["stop"]
+                for stop in observations["stop"] + observations["replica_outage"]
             )
             is_lost = get_result(outcome) == "sender_restored"
             if send["id"] and send.ended_at < outcome.started_at and (has_crashed or is_lost):

@@ -14,6 +14,7 @@ from audit.checks import (
     hub_notices,
     operations,
     recovery,
+    replicas,
     tasks,
 )
 from audit.checks.observations import Check, Observations, get_sequence_number
@@ -68,6 +69,10 @@ def negate_tip(pin: Record) -> Record:
 
 def add_handler_run(observations: Observations, case: list[Record]) -> None:
     observations["handled"].append(case[-1])
+
+
+def add_term_holder(observations: Observations, case: list[Record]) -> None:
+    observations["term"].append(replace(case[-1], data=case[-1].data | {"replica": "other"}))
 
 
 def continue_task(observations: Observations, case: list[Record]) -> None:
@@ -152,6 +157,9 @@ MUTATIONS: dict[Check, Mutation] = {
     fault_costs.check_recovery_causes: set_fields(fence=-1),
     fault_costs.check_restore_message_losses: fail_outcome("expired"),
     fault_costs.check_restore_task_losses: fail_tasks,
+    replicas.check_term_holders: add_term_holder,
+    replicas.check_takeover_alerts: remove_records("alert"),
+    replicas.check_replica_rules: set_fields(actual=[]),
     alerts.check_alert_causes: set_fields(kind="duplicity", agent="unforked"),
     operations.check_payload_secrecy: set_fields(has_payload=True),
     operations.check_secret_locations: set_fields(has_secret=True),

@@ -45,7 +45,7 @@ async def create_agent(node: Process, name: str) -> Agent:
     return Agent(node, name, info["id"], info["address"])
 
 
-async def configure_process(process: Process, hubs: list[Process]) -> None:
+async def configure_process(process: Process, hubs: list[Process], *extra_lines: str) -> None:
     """Write the TOML file of `process`, so that it reaches only `hubs`, each through a proxy."""
     http_key = "admin_listen" if process.role == "hub" else "listen"
     lines = [
@@ -54,6 +54,7 @@ async def configure_process(process: Process, hubs: list[Process]) -> None:
         f'recovery_timeout = "{RECOVERY_TIMEOUT_MS}ms"',
         f'clock_offset_file = "{CLOCK_OFFSET_FILE}"',
         'log = "debug"',
+        *extra_lines,
     ]
     process.set_clock_offset(0)
     if process.role == "hub":

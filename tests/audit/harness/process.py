@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator
 from contextlib import AbstractAsyncContextManager, ExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass, field, replace
 from pathlib import Path
-from typing import Any, Literal, TextIO
+from typing import Any, ClassVar, Literal, TextIO
 
 import aiohttp
 
@@ -89,6 +89,10 @@ EMPTY_BACKUP = Backup(None, 0, 0)
 
 @dataclass(eq=False)
 class Process:
+    # Answers with 200 once the process runs.
+    status_path: ClassVar[str] = "/v1/status"
+    needs_store: ClassVar[bool] = True
+
     environment: Environment
     role: Literal["hub", "node"]
     name: str
@@ -114,7 +118,7 @@ class Process:
         self.generation_start_times.append(get_time_ms())
 
     async def start(self) -> None:
-        if not (self.directory / "data").exists():
+        if self.needs_store and not (self.directory / "data").exists():
             await self.environment.run_command(self.role, "restore", self.directory, "--empty")
         self._spawn_child()
         await self._wait_until_running()
@@ -165,10 +169,12 @@ class Process:
         self.backups.append(Backup(directory, started_at, get_time_ms()))
         return self.backups[-1]
 
-    async def restore_backup(self, backup: Backup) -> None:
-        """Replace the data of the stopped process."""
+    async def restore_backup(self, backup: Backup, directory: Path | None = None) -> None:
+        """Replace the data of the stopped process, or of its replica in `directory`."""
         source = backup.directory or "--empty"
-        await self.environment.run_command(self.role, "restore", self.directory, source)
+        await self.environment.run_command(
+            self.role, "restore", directory or self.directory, source
+        )
         self.start_generation()
         self.add_record(
             "restore",
@@ -258,10 +264,10 @@ class Process:
 
     async def _wait_until_running(self) -> None:
         started_at = get_time_ms()
-        async for _ in repeat_until(f"{self.name} answers /v1/status"):
+        async for _ in repeat_until(f"{self.name} answers {self.status_path}"):
             if (exit_code := self._child.poll()) is not None:
                 raise RuntimeError(f"{self.name} has exited with code {exit_code}")
-            status, _response = await self.call_api("/v1/status")
+            status, _response = await self.call_api(self.status_path)
             if status == 200:
                 break
         self.add_record("running", started_at)

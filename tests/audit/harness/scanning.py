@@ -6,7 +6,8 @@ from pathlib import Path
 from audit.harness.process import Environment
 from audit.settings import PAYLOAD_MARKER
 
-SECRET_FILE_NAMES = ("hub.key", "rotation.secret", "admin.token", "api.token", "invitation")
+KEY_FILE_NAMES = ("hub.key", "rotation.secret", "replica.key", "register.key")
+SECRET_FILE_NAMES = (*KEY_FILE_NAMES, "admin.token", "api.token", "invitation")
 
 
 def scan_files(environment: Environment) -> None:
@@ -20,13 +21,13 @@ def scan_files(environment: Environment) -> None:
     }
     secrets |= {
         bytes.fromhex(line)
-        for name in ("hub.key", "rotation.secret")
+        for name in KEY_FILE_NAMES
         for path in directory.glob(f"*/secrets/{name}")
         for line in path.read_text().split()
     }
 
     def scan_category(category: str, paths: Iterable[Path]) -> None:
-        for path in paths:
+        for path in filter(Path.is_file, paths):
             content = path.read_bytes().rstrip(b"\0")
             environment.add_record(
                 "file",
@@ -38,5 +39,5 @@ def scan_files(environment: Environment) -> None:
 
     scan_category("log", directory.glob("*.log"))
     for role in ("hub", "node"):
-        scan_category(role, directory.glob(f"{role}-*/data*/*"))
+        scan_category(role, directory.glob(f"{role}-*/data*/**/*"))
         scan_category(role, directory.glob(f"{role}-*/backup-*/*"))

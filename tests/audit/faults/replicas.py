@@ -1,0 +1,193 @@
+"""Faults of a node's replicas. While one replica with every commit remains, they cost only time."""
+
+import asyncio
+import shutil
+import signal
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from pathlib import Path
+
+from audit.faults.context import Context
+from audit.faults.failover import OUTAGE_MODES, PARTITION_MODES, disable_hub
+from audit.harness.replicas import Replica, ReplicatedNode
+from audit.history import JsonObject
+
+STOP_MODES = ("kill", "terminate", "empty", "restore", "roll_back")
+REPLICA_MODES = (*STOP_MODES, "pause", *PARTITION_MODES)
+
+
+async def kill_replicas(context: Context) -> None:
+    await _disable_each_role(context, "kill")
+
+
+async def terminate_replicas(context: Context) -> None:
+    await _disable_each_role(context, "terminate")
+
+
+async def pause_replicas(context: Context) -> None:
+    await _disable_each_role(context, "pause")
+
+
+async def isolate_replicas(context: Context) -> None:
+    await _disable_each_role(context, context.random.choice(PARTITION_MODES))
+
+
+async def empty_replicas(context: Context) -> None:
+    await _disable_each_role(context, "empty")
+
+
+async def roll_back_replicas(context: Context) -> None:
+    await _disable_each_role(context, context.random.choice(("restore", "roll_back")))
+
+
+async def separate_replicas(context: Context) -> None:
+    """Cut two replicas from each other, while both reach the hubs."""
+    node, mode = _choose_node(context, replica_count=2), context.random.choice(PARTITION_MODES)
+    first, second = context.random.sample(node.replicas, 2)
+    async with _preserve_rules(context, node):
+        with context.federation.partition_network(
+            [first], [second], reset=mode == "reset", one_way=mode == "stall_output"
+        ):
+            await context.load.exchange_messages()
+
+
+async def disable_replica_and_hub(context: Context) -> None:
+    """Disable the active replica and its home hub at once."""
+    node, random = _choose_node(context, replica_count=2), context.random
+    replica_mode = random.choice(("kill", "empty", "pause", "stall"))
+    hub_mode = random.choice([mode for mode in OUTAGE_MODES if mode not in PARTITION_MODES])
+    async with (
+        context.load.suspend_rotations(),
+        _preserve_rules(context, node),
+        disable_hub(context, context.federation.home_hubs[node], hub_mode),
+        _disable_replica(context, node, node.active, replica_mode),
+    ):
+        await context.load.exchange_messages()
+
+
+async def interrupt_takeovers(context: Context) -> None:
+    """Pause or restart random replicas of one node, for about the time that a takeover needs."""
+    node, random = _choose_node(context), context.random
+    async with _preserve_rules(context, node):
+        for _ in range(6):
+            mode = random.choice(("kill", "terminate", "pause", "pause"))
+            async with _disable_replica(context, node, random.choice(node.replicas), mode):
+                await asyncio.sleep(random.random())
+            await asyncio.sleep(random.random() / 2)
+
+
+async def kill_all_replicas(context: Context) -> None:
+    """Kill all replicas, and roll one back in place. The highest commit must win."""
+    node, random = _choose_node(context), context.random
+    outdated = random.choice(node.replicas)
+    snapshot = await _take_snapshot(outdated)
+    async with _preserve_rules(context, node):
+        await context.load.exchange_messages()
+        await node.wait_until_synchronized()
+        await asyncio.gather(*(replica.stop() for replica in node.replicas))
+        node.add_record("replica_outage", mode="kill_all")
+        _replace_files(outdated, snapshot)
+        for replica in random.sample(node.replicas, len(node.replicas)):
+            await replica.start()
+            await asyncio.sleep(random.random())
+
+
+async def lose_all_replicas(context: Context) -> None:
+    """Lose every store, and promote a replica that has a backup. That counts as a restore."""
+    node, random = _choose_node(context), context.random
+    backup = await node.create_backup()
+    await asyncio.gather(*map(context.load.deliver_message, context.federation.get_agents(node)))
+    await asyncio.gather(*(replica.stop() for replica in node.replicas))
+    node.add_record("stop", signal="SIGKILL", exit_code=-signal.SIGKILL)
+    node.add_record("replica_outage", mode="lose_all")
+    for replica in node.replicas:
+        shutil.rmtree(replica.directory / "data")
+    promoted = random.choice(node.replicas)
+    await node.restore_backup(backup, promoted.directory)
+    await asyncio.gather(*(replica.start() for replica in node.replicas))
+    await node.environment.run_command("node", "replica", "promote", promoted.directory)
+    await node.wait_until_synchronized()
+
+
+def _choose_node(context: Context, replica_count: int | None = None) -> ReplicatedNode:
+    nodes = [node for node in context.federation.nodes if isinstance(node, ReplicatedNode)]
+    return context.random.choice([n for n in nodes if replica_count in (None, len(n.replicas))])
+
+
+async def _disable_each_role(context: Context, mode: str) -> None:
+    """Disable the active replica, and later a standby. Mail must flow meanwhile."""
+    node = _choose_node(context, replica_count=2 if mode in PARTITION_MODES else None)
+    for is_active in (True, False):
+        replica = node.active if is_active else context.random.choice(node.standbys)
+        async with _preserve_rules(context, node), _disable_replica(context, node, replica, mode):
+            await context.load.exchange_messages()
+
+
+@asynccontextmanager
+async def _disable_replica(
+    context: Context, node: ReplicatedNode, replica: Replica, mode: str
+) -> AsyncIterator[None]:
+    """Keep `replica` unavailable within the context. `mode` is one of `REPLICA_MODES`."""
+    backup = await node.create_backup() if mode == "restore" else None
+    snapshot = await _take_snapshot(replica) if mode == "roll_back" else None
+    if backup or snapshot:
+        await context.load.exchange_messages()
+        await node.wait_until_synchronized()
+    node.add_record("replica_outage", mode=mode, replica=replica.name)
+    if mode in STOP_MODES:
+        await replica.stop(signal.SIGTERM if mode == "terminate" else signal.SIGKILL)
+        if backup:
+            await replica.restore_backup(backup)
+        elif snapshot:
+            _replace_files(replica, snapshot)
+        elif mode == "empty":
+            shutil.rmtree(replica.directory / "data")
+        # A replica that returns at once competes with the takeover.
+        if returns_at_once := context.random.random() < 0.5:
+            await replica.start()
+        yield
+        if not returns_at_once:
+            await replica.start()
+    elif mode == "pause":
+        async with replica.keep_paused():
+            yield
+    else:
+        others = [*context.federation.hubs, *(each for each in node.replicas if each != replica)]
+        with context.federation.partition_network(
+            [replica], others, reset=mode == "reset", one_way=mode == "stall_output"
+        ):
+            yield
+
+
+@asynccontextmanager
+async def _preserve_rules(context: Context, node: ReplicatedNode) -> AsyncIterator[None]:
+    """Add an access rule. On exit, wait for all replicas, and record the rules again."""
+    agent = context.random.choice(context.federation.get_agents(node))
+    unknown_sender = f"E{'A' * 11}{context.random.getrandbits(128):032x}"
+
+    async def list_rules() -> list[JsonObject]:
+        return await node.list_items("/v1/access-rules")
+
+    rule = {"agent": agent.name, "sender": unknown_sender, "access": "block"}
+    await node.call_until_success("/v1/access-rules", rule)
+    expected = await list_rules()
+    yield
+    await node.wait_until_synchronized()
+    node.add_record("replica_rules", expected=expected, actual=await list_rules())
+
+
+async def _take_snapshot(replica: Replica) -> Path:
+    snapshot = replica.directory / "snapshot"
+    shutil.rmtree(snapshot, ignore_errors=True)
+    async with replica.keep_paused():
+        await asyncio.sleep(0.05)
+        shutil.copytree(replica.directory / "data", snapshot)
+    return snapshot
+
+
+def _replace_files(replica: Replica, snapshot: Path) -> None:
+    """Keep the data directory itself, so that the replica cannot tell the rollback from a crash."""
+    directory = replica.directory / "data"
+    for path in directory.iterdir():
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    shutil.copytree(snapshot, directory, dirs_exist_ok=True)
