@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use futures_util::future::{join_all, try_join_all};
+use tokio::process::Command;
 use tokio::signal::unix::{SignalKind, signal};
 use zoweave_client::Client;
 use zoweave_hub::server::HubDirectory;
@@ -33,7 +34,7 @@ pub struct LocalFederation {
     pub hubs: Vec<LocalHub>,
     pub nodes: Vec<LocalNode>,
     layout: Layout,
-    _ports: ReservedPorts,
+    ports: ReservedPorts,
     _directory_lock: File,
 }
 
@@ -70,7 +71,7 @@ impl LocalFederation {
             hubs: hubs.collect::<Result<_>>()?,
             nodes: nodes.collect::<Result<_>>()?,
             layout,
-            _ports: ports,
+            ports,
             _directory_lock: lock,
         })
     }
@@ -84,6 +85,32 @@ impl LocalFederation {
         try_join_all(self.hubs.iter_mut().map(LocalHub::start)).await?;
         try_join_all(self.nodes.iter_mut().map(LocalNode::start)).await?;
         Ok(())
+    }
+
+    /// Gives the running `node` its first standby, and returns that one's index in `nodes`. A later
+    /// [`Self::open`] does not find it.
+    pub async fn add_standby(&mut self, executable: &Path, node: usize) -> Result<usize> {
+        let directory = self.nodes[node].process.directory().to_owned();
+        let standby_directory = directory.with_extension("standby");
+        let mut command = Command::new(executable);
+        command
+            .args(["node", "replica", "add", "--name=standby"])
+            .args([&directory, &standby_directory]);
+        for option in ["--address", "--own-address", "--listen"] {
+            command.arg(option).arg(self.ports.reserve_free_address()?.to_string());
+        }
+        let output = command.output().await?;
+        ensure!(output.status.success(), "`zoweave node replica add` failed: {output:?}");
+
+        let mut standby = LocalNode::open(executable, &standby_directory)?;
+        let check_ready = async || {
+            let status = standby.client.get_replicas().await?;
+            ensure!(status.is_complete(), "its status is {status:?}");
+            Ok(())
+        };
+        standby.process.start_and_wait(check_ready).await?;
+        self.nodes.push(standby);
+        Ok(self.nodes.len() - 1)
     }
 
     /// Stops the nodes first, so that their hubs can record that they detached.

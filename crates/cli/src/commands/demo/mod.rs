@@ -43,6 +43,7 @@ async fn run_steps(local: &mut LocalFederation, directory: &Path, report: Report
     scenario.deliver_message_without_hub().await?;
     scenario.restore_hub_after_rotation(&first_message).await?;
     scenario.restore_node_during_task().await?;
+    scenario.destroy_node_with_standby().await?;
     scenario.fork_log().await?;
     scenario.finish()
 }

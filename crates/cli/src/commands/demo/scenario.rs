@@ -1,18 +1,20 @@
-//! The demo's five parts. Node `i` has its home at hub `i`, and hosts one agent.
+//! The demo's six parts. Node `i` has its home at hub `i`, and hosts one agent.
 
 use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
+use zoweave_client::Client;
 use zoweave_client::types::{
     EventData, IdentityStatus, KeyStateInfo, OpenTaskRequest, ReceivedMessage, RotateRequest,
+    TaskState, UpdateTaskRequest,
 };
 use zoweave_protocol::AlertKind;
 
 use super::application::{Application, wait_for_event};
 use super::report::Report;
 use crate::local::adversary::{StolenIdentity, inject_envelope, query_evidence};
-use crate::local::{LocalFederation, retry_until_ok};
+use crate::local::{LocalFederation, WAIT_TIMEOUT, retry_until_ok};
 
 const ALICE: usize = 0;
 const BOB: usize = 1;
@@ -196,8 +198,48 @@ impl<'a> Scenario<'a> {
             .print_result(format!("all were delivered, and bob processed each once: {processed}"))
     }
 
+    pub async fn destroy_node_with_standby(&mut self) -> Result<()> {
+        self.report
+            .print_heading("5. A node with a standby is destroyed in the middle of a task")?;
+        let standby = self.local.add_standby(&std::env::current_exe()?, BOB).await?;
+        let urls = [BOB, standby].map(|node| self.local.nodes[node].client.url().to_owned());
+        let token = self.local.nodes[BOB].directory.open_tokens().read_default_token()?;
+        self.bob.client = Client::for_replicas(&urls, &token)?;
+        let tip = self.bob.client.get_agent(self.bob.name()).await?.tip;
+        self.report.print_result("`zoweave node replica add` gave bob's node a standby")?;
+
+        let request = OpenTaskRequest::new(self.bob.agent.address.clone(), "second task");
+        let task = self.alice.client.open_task(self.alice.name(), &request).await?.task.id;
+        self.bob.process_text("second task").await?;
+        let sent = self.alice.send_text(&self.bob, "invoice").await?;
+        let invoice = self.bob.receive_text("invoice").await?;
+        self.report.print_result("bob started a task for alice, and is processing \"invoice\"")?;
+
+        let process = &mut self.local.nodes[BOB].process;
+        process.kill().await?;
+        let killed_at = Instant::now();
+        std::fs::remove_dir_all(process.directory().join("data"))?;
+        self.report.print_result("his node was killed, and its data was deleted")?;
+        self.bob.acknowledge_message(&invoice).await?;
+        self.alice.wait_until_delivered(&[sent]).await?;
+        let elapsed_ms = killed_at.elapsed().as_millis();
+        self.report.print_result(format!(
+            "the standby took over; \"invoice\" was delivered {elapsed_ms} ms after the kill"
+        ))?;
+
+        let (state, payload) = (Some(TaskState::Completed), "result".into());
+        let result = UpdateTaskRequest { state, payload, ..Default::default() };
+        self.bob.client.update_task(self.bob.name(), task, &result).await?;
+        self.alice.process_text("result").await?;
+        let task = self.alice.client.get_task(self.alice.name(), task, WAIT_TIMEOUT).await?;
+        ensure!(task.state == TaskState::Completed, "the task did not complete: {task:?}");
+        let new_tip = self.bob.client.get_agent(self.bob.name()).await?.tip;
+        ensure!(new_tip == tip, "bob rotated from {tip} to {new_tip}");
+        self.report.print_result("bob completed the task, and still has the same key")
+    }
+
     pub async fn fork_log(&mut self) -> Result<()> {
-        self.report.print_heading("5. A key log is forked")?;
+        self.report.print_heading("6. A key log is forked")?;
         let hubs = self.local.federation.hubs();
         self.carol.rotate_keys(RotateRequest::default()).await?;
         StolenIdentity::read_from_node(
