@@ -428,7 +428,7 @@ impl<M: Machine> Driver<M> {
                 Output::Forward { link, address, account, rate } => {
                     self.network.forward(link, address, account, rate)
                 }
-                Output::Send { link, frame } => self.network.send(link, &frame),
+                Output::Send { link, frame } => self.network.send(link, frame),
                 Output::MarkAuthenticated { link, invitation } => {
                     self.network.mark_authenticated(link, invitation)
                 }

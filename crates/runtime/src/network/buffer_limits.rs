@@ -85,7 +85,7 @@ mod tests {
                 network.mark_authenticated(link, invitation);
             }
             network
-                .send(link, &LinkError::from_invalid_value("text", "x".repeat(byte_count)).into());
+                .send(link, LinkError::from_invalid_value("text", "x".repeat(byte_count)).into());
         }
         (network, clients)
     }

@@ -58,7 +58,7 @@ impl ClientLink {
 
     /// Queues `frame`. A failure surfaces in [`ClientLink::receive`].
     pub fn send(&mut self, frame: impl Into<Frame>) {
-        self.network.send(LINK, &frame.into());
+        self.network.send(LINK, frame.into());
     }
 
     /// Waits for the next frame. It is cancel safe.

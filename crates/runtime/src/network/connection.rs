@@ -58,7 +58,7 @@ pub async fn run_link(
     let monitor = LivenessMonitor::new(matches!(origin, Origin::Dialed { .. }));
     // A dial that lost a race must not load the server with the rest of its handshake.
     let is_abandoned =
-        sink.shared.wait_until(|state| state.is_closing && state.send_queue.byte_count() == 0);
+        sink.shared.wait_until(|state| state.is_closing && state.count_unsent_bytes() == 0);
     let result = tokio::select! {
         // Boxed so that the handshake's large state is freed when it completes.
         result = Box::pin(establish_session(origin)) => result,
@@ -71,6 +71,7 @@ pub async fn run_link(
     if let Err(error) = connection.exchange_frames().await {
         connection.sink.push_closed(&error, false);
         let ConnectionError::Protocol(error) = error else { return };
+        connection.sink.shared.encode_frames();
         connection.sink.shared.lock().send_queue.push_frame(&error.into());
     }
     // The machine already considers the link closed, so it is not told of a failure here.
@@ -199,6 +200,7 @@ impl Connection {
                 Ok(_) => TunnelFrame::Opened,
                 Err(error) => TunnelFrame::Unreachable { is_refused: error.is_refusal() },
             };
+            shared.encode_frames();
             shared.lock().send_queue.push_frame(&answer.into());
             tokio::time::timeout(CLOSE_TIMEOUT, self.flush_queue())
                 .await
@@ -213,6 +215,7 @@ impl Connection {
 
     /// Makes at most one write, and returns whether data remains.
     fn write_chunks(&mut self) -> io::Result<bool> {
+        self.sink.shared.encode_frames();
         if !self.session.wants_write() {
             let mut state = self.sink.shared.lock();
             if state.send_queue.has_background_frame() {
@@ -232,7 +235,7 @@ impl Connection {
             Err(error) if error.kind() != ErrorKind::WouldBlock => Err(error),
             _ => Ok(self.session.wants_write()
                 || self.monitor.has_unsent_signals()
-                || self.sink.shared.lock().send_queue.byte_count() > 0),
+                || self.sink.shared.lock().count_unsent_bytes() > 0),
         }
     }
 

@@ -21,6 +21,7 @@ use std::sync::{Arc, LazyLock};
 
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
+use zoweave_protocol::codec::compute_encoded_size;
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::limits::{MAX_FRAME_BYTES, TARGET_BATCH_BYTES};
 use zoweave_protocol::{Frame, HubId, InvitationId, PublicKey, SigningKey};
@@ -182,7 +183,7 @@ impl Network {
         }
     }
 
-    pub fn send(&mut self, link: LinkId, frame: &Frame) {
+    pub fn send(&mut self, link: LinkId, frame: Frame) {
         let Some(Link { shared, is_closed: false, .. }) = self.links.get(&link) else { return };
         if let Err(error) = enqueue_frame(shared, &self.events, frame) {
             self.abort(link, &error);
@@ -369,25 +370,26 @@ impl Drop for Network {
 fn enqueue_frame(
     shared: &SharedLink,
     events: &EventQueue,
-    frame: &Frame,
+    frame: Frame,
 ) -> Result<(), ConnectionError> {
-    let encoded_frame = frame.encode_split();
-    if encoded_frame.size_bytes() > MAX_FRAME_BYTES {
-        return Err(ConnectionError::from_frame_size(encoded_frame.size_bytes(), MAX_FRAME_BYTES));
+    let size_bytes = compute_encoded_size(&frame);
+    if size_bytes > MAX_FRAME_BYTES {
+        return Err(ConnectionError::from_frame_size(size_bytes, MAX_FRAME_BYTES));
     }
     let mut state = shared.lock();
     let limit =
         if state.is_authenticated { MAX_QUEUED_BYTES } else { MAX_UNAUTHENTICATED_QUEUED_BYTES };
-    let queued_bytes = state.send_queue.byte_count();
-    if queued_bytes > limit {
+    if state.count_unsent_bytes() > limit {
         return Err(ConnectionError::SendQueueFull { limit });
     }
     if !state.is_authenticated {
-        events.record_buffer_growth(encoded_frame.size_bytes());
+        events.record_buffer_growth(size_bytes);
     }
-    state.send_queue.push(frame.lane(), encoded_frame);
+    let is_first = state.unencoded_frames.is_empty();
+    state.unencoded_frames.push((frame, size_bytes));
+    state.unencoded_bytes += size_bytes;
     drop(state);
-    if queued_bytes == 0 {
+    if is_first {
         shared.changed.notify_one();
     }
     Ok(())

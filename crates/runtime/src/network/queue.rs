@@ -34,6 +34,9 @@ pub struct SharedLink {
 
 #[derive(Default)]
 pub struct LinkState {
+    /// The machine's frames, each with its encoded size. The link's task encodes and frees them.
+    pub unencoded_frames: Vec<(Frame, usize)>,
+    pub unencoded_bytes: usize,
     pub send_queue: SendQueue,
     /// The cost of this link's events that the machine has not finished handling.
     pub unhandled_bytes: usize,
@@ -86,11 +89,27 @@ impl LinkState {
     }
 
     pub fn count_buffered_bytes(&self) -> usize {
-        self.partial_bytes + self.unhandled_bytes + self.send_queue.byte_count()
+        self.partial_bytes + self.unhandled_bytes + self.count_unsent_bytes()
+    }
+
+    pub fn count_unsent_bytes(&self) -> usize {
+        self.unencoded_bytes + self.send_queue.byte_count()
     }
 }
 
 impl SharedLink {
+    /// Moves `unencoded_frames` to the send queue, and holds no lock while it encodes one. Only the
+    /// link's task may call it.
+    pub fn encode_frames(&self) {
+        let frames = std::mem::take(&mut self.lock().unencoded_frames);
+        for (frame, size_bytes) in frames {
+            let encoded_frame = frame.encode_split();
+            let mut state = self.lock();
+            state.unencoded_bytes -= size_bytes;
+            state.send_queue.push(frame.lane(), encoded_frame);
+        }
+    }
+
     /// Only the link's task may call it.
     pub async fn wait_until(&self, condition: impl Fn(&LinkState) -> bool) {
         while !condition(&self.lock()) {
