@@ -24,10 +24,14 @@ use anyhow::{Result, bail};
 use clap::{Parser, ValueEnum};
 use rustix::process::Signal;
 use zoweave_lab::cluster::find_binary;
+use zoweave_runtime::allocator::Allocator;
 use zoweave_runtime::process::{listen_for_stop_signal, raise_descriptor_limit};
 
 use crate::results::Results;
 use crate::workloads::{backlog, commands, payloads, traffic};
+
+#[global_allocator]
+static ALLOCATOR: Allocator = Allocator;
 
 /// Measures Zoweave beside NATS JetStream, keripy and the hardware's limits.
 ///
@@ -40,6 +44,9 @@ struct Arguments {
     /// Run each benchmark this many times, and print medians and ranges
     #[arg(long, default_value_t = 1)]
     repeats: u32,
+    /// Run `throughput` only at this many messages a second, instead of searching
+    #[arg(long)]
+    rate: Option<f64>,
     /// Also write every sample to this file
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,
@@ -169,8 +176,13 @@ async fn run_benchmarks(arguments: Arguments) -> Result<()> {
                 Benchmark::MassRotation => failures::measure_mass_rotation(binary, results).await,
                 Benchmark::Clone => failures::measure_clone(binary, results).await,
                 Benchmark::KeyEvents => key_events::measure_key_events(results).await,
-                Benchmark::Latency => messages::measure_latency(binary, results).await,
-                Benchmark::Throughput => messages::measure_throughput(binary, results).await,
+                Benchmark::Latency => {
+                    messages::compare_at_rate(binary, messages::DEPLOYMENT_RATE, results).await
+                }
+                Benchmark::Throughput => match arguments.rate {
+                    Some(rate) => messages::compare_at_rate(binary, rate, results).await,
+                    None => messages::measure_throughput(binary, results).await,
+                },
                 Benchmark::LoneMessages => messages::measure_lone_messages(binary, results).await,
                 Benchmark::Relay => relay::measure_relay(binary, results).await,
                 Benchmark::Memory => memory::measure_memory(binary, results).await,

@@ -16,11 +16,11 @@ pub const PAYLOAD_BYTES: usize = 1024;
 pub const TRIAL_DURATION: Duration = Duration::from_secs(20);
 pub const SENDER_COUNT: u32 = 5_000;
 
-const DEPLOYMENT_RATE: f64 = 833.0;
+pub const DEPLOYMENT_RATE: f64 = 833.0;
 /// A hub then has a message every 75 ms, so few of them share a batch.
 const LONE_MESSAGE_RATE: f64 = 40.0;
 const MAX_SUSTAINABLE_P99_MS: f64 = 1000.0;
-const FIRST_SEARCH_RATE: f64 = 12_000.0;
+const FIRST_SEARCH_RATE: f64 = 24_000.0;
 /// A trial far above the highest rate would take minutes to drain.
 const SEARCH_STEP: f64 = 1.5;
 /// The search ends when the lowest failing rate is within this factor of the highest passing one.
@@ -41,10 +41,13 @@ pub struct Trial {
     pub submit_delay_p99_ms: f64,
 }
 
-pub async fn measure_latency(binary: &Path, results: &mut Results) -> Result<()> {
-    let trial = run_trial(binary, DEPLOYMENT_RATE).await?;
-    let peer = nats::run_trial(DEPLOYMENT_RATE).await?;
-    compare_trials("at 833/s", &trial, &peer, results);
+pub async fn compare_at_rate(binary: &Path, rate: f64, results: &mut Results) -> Result<()> {
+    ensure!((1.0..=1e6).contains(&rate), "--rate must be between 1 and 1000000, but is {rate}");
+    let trial = run_trial(binary, rate).await?;
+    eprintln!("  {trial:.1?}");
+    let peer = nats::run_trial(rate).await?;
+    eprintln!("  NATS: {peer:.1?}");
+    compare_trials(&format!("at {rate}/s"), &trial, &peer, results);
     Ok(())
 }
 

@@ -16,8 +16,12 @@ use zoweave_lab::report::{Report, Summary, render_html};
 use zoweave_lab::run::{build_runtime, run_locally, run_on_host};
 use zoweave_lab::scenario::Scenario;
 use zoweave_protocol::Timestamp;
+use zoweave_runtime::allocator::Allocator;
 use zoweave_runtime::files::read_text;
 use zoweave_runtime::process::{listen_for_stop_signal, raise_descriptor_limit};
+
+#[global_allocator]
+static ALLOCATOR: Allocator = Allocator;
 
 const MULTI_HOST_HEADING: &str = "Several hosts";
 

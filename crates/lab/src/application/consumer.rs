@@ -6,11 +6,12 @@
 //! Its memory is the history, so it survives a power loss. It then keeps its id, and repeats the
 //! acknowledgements of all messages that it has processed.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::anyhow;
+use foldhash::HashSet;
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use zoweave_client::types::limits::MAX_BATCH_ITEMS;

@@ -5,9 +5,10 @@
 //! released in a window that shrinks by what was refused, and with a growing delay while the node
 //! accepts nothing, so an overload causes few wasted calls.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
@@ -74,7 +75,10 @@ impl Application {
         loop {
             tokio::select! {
                 () = self.context.stop.cancelled() => break,
-                _ = receiver.recv_many(&mut arrivals, MAX_BATCH_MESSAGE_COUNT) => {
+                // Without a free call slot, an arrival need not wake this task.
+                _ = receiver.recv_many(&mut arrivals, MAX_BATCH_MESSAGE_COUNT),
+                    if calls.len() < MAX_CONCURRENT_CALLS =>
+                {
                     arrivals.drain(..).for_each(|message| queue.add_message(message));
                 }
                 Some(Ok((message_count, unanswered))) = calls.join_next() => {

@@ -1,7 +1,6 @@
 //! The messages and tasks whose end an application awaits.
 
-use std::collections::HashMap;
-
+use foldhash::HashMap;
 use zoweave_client::types::DeliveryKey;
 use zoweave_protocol::{Failure, MessageId, TaskId};
 

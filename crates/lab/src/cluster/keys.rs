@@ -3,10 +3,10 @@
 //! They derive from one number, so each host of a run computes the same federation file and any
 //! agent's address without communication. Whoever knows that number has every key.
 
-use std::collections::HashMap;
 use std::sync::RwLock;
 
 use anyhow::Result;
+use foldhash::HashMap;
 use rayon::prelude::*;
 use zoweave_client::types::{Address, AgentInfo};
 use zoweave_protocol::federation::{FederationFile, HubLocation};
