@@ -13,18 +13,23 @@ const MIN_SHARE_TO_SPLIT: f64 = 0.6;
 /// The steps return once they have taken less than this share for [`MIN_SPLIT_DURATION`].
 const MIN_SHARE_WHILE_SPLIT: f64 = 0.25;
 const MIN_SPLIT_DURATION: Duration = Duration::from_secs(1);
-/// Larger batches would save a thread that runs for less than this share of the time too little.
-const MIN_SHARE_TO_PACE: f64 = 0.1;
+/// About 1,000 messages a second. Below that, pacing would slow down clients that wait for each
+/// answer, and form few batches.
+const MIN_ROW_RATE_TO_PACE: f64 = 10_000.0;
+/// From this many written rows a second on, the step interval may reach its maximum.
+const ROW_RATE_OF_MAX_INTERVAL: f64 = 60_000.0;
 /// Cores are scarce if a runnable thread waits for one for this share of the time.
 const MIN_WAIT_SHARE_TO_PACE: f64 = 0.2;
 /// What one sample adds to the step interval, or removes from it.
-const STEP_INTERVAL_CHANGE: Duration = Duration::from_millis(1);
+const STEP_INTERVAL_CHANGE: Duration = Duration::from_millis(2);
 /// A message passes about a dozen steps before its handler starts.
-const MAX_STEP_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_STEP_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct LoadController {
     has_several_cores: bool,
     last_reading: ThreadTimes,
+    /// Written since `last_reading`.
+    row_count: usize,
     /// How much longer the steps keep their own thread without load.
     split_duration: Duration,
     step_interval: Duration,
@@ -38,12 +43,13 @@ struct ThreadTimes {
     wait_time: Option<Duration>,
 }
 
-/// The shares of `duration` for which a thread ran, and waited for a core.
+/// The shares of `duration` for which a thread ran and waited for a core, and its rows per second.
 #[derive(Clone, Copy)]
 struct Sample {
     duration: Duration,
     run_share: f64,
     wait_share: f64,
+    row_rate: f64,
 }
 
 impl LoadController {
@@ -51,6 +57,7 @@ impl LoadController {
         Self {
             has_several_cores: std::thread::available_parallelism().is_ok_and(|n| n.get() > 1),
             last_reading: ThreadTimes::read(),
+            row_count: 0,
             split_duration: Duration::ZERO,
             step_interval: Duration::ZERO,
         }
@@ -66,6 +73,10 @@ impl LoadController {
         self.step_interval
     }
 
+    pub fn record_rows(&mut self, row_count: usize) {
+        self.row_count += row_count;
+    }
+
     /// Samples the calling thread, at most once per [`SAMPLE_INTERVAL`].
     pub fn measure_load(&mut self) {
         if self.last_reading.read_at.elapsed() < SAMPLE_INTERVAL {
@@ -74,17 +85,18 @@ impl LoadController {
         let previous = std::mem::replace(&mut self.last_reading, ThreadTimes::read());
         let reading = &mut self.last_reading;
         let duration = reading.read_at - previous.read_at;
+        let row_rate = std::mem::take(&mut self.row_count) as f64 / duration.as_secs_f64();
         if reading.thread != previous.thread {
             return;
         }
         let run_share = (reading.run_time - previous.run_time).div_duration_f64(duration);
-        reading.wait_time = (run_share >= MIN_SHARE_TO_PACE).then(read_wait_time).flatten();
+        reading.wait_time = (row_rate > MIN_ROW_RATE_TO_PACE).then(read_wait_time).flatten();
         let wait_time = reading.wait_time.zip(previous.wait_time).map(|(new, old)| new - old);
         let wait_share = wait_time.unwrap_or_default().div_duration_f64(duration);
-        self.record_sample(Sample { duration, run_share, wait_share });
+        self.record_sample(Sample { duration, run_share, wait_share, row_rate });
     }
 
-    fn record_sample(&mut self, Sample { duration, run_share, wait_share }: Sample) {
+    fn record_sample(&mut self, Sample { duration, run_share, wait_share, row_rate }: Sample) {
         let min_share =
             if self.needs_dedicated_thread() { MIN_SHARE_WHILE_SPLIT } else { MIN_SHARE_TO_SPLIT };
         self.split_duration = match self.has_several_cores && run_share >= min_share {
@@ -92,7 +104,10 @@ impl LoadController {
             false => self.split_duration.saturating_sub(duration),
         };
         self.step_interval = if wait_share >= MIN_WAIT_SHARE_TO_PACE {
-            (self.step_interval + STEP_INTERVAL_CHANGE).min(MAX_STEP_INTERVAL)
+            let share = (row_rate - MIN_ROW_RATE_TO_PACE)
+                / (ROW_RATE_OF_MAX_INTERVAL - MIN_ROW_RATE_TO_PACE);
+            (self.step_interval + STEP_INTERVAL_CHANGE)
+                .min(MAX_STEP_INTERVAL.mul_f64(share.clamp(0.0, 1.0)))
         } else {
             let sample_count = duration.div_duration_f64(SAMPLE_INTERVAL);
             self.step_interval.saturating_sub(STEP_INTERVAL_CHANGE.mul_f64(sample_count))
@@ -118,10 +133,11 @@ fn read_wait_time() -> Option<Duration> {
 mod tests {
     use super::*;
 
-    fn record_samples(load: &mut LoadController, count: usize, run_share: f64, wait_share: f64) {
-        for _ in 0..count {
-            load.record_sample(Sample { duration: SAMPLE_INTERVAL, run_share, wait_share });
-        }
+    const IDLE: Sample =
+        Sample { duration: SAMPLE_INTERVAL, run_share: 0.0, wait_share: 0.0, row_rate: 0.0 };
+
+    fn record_samples(load: &mut LoadController, count: usize, sample: Sample) {
+        (0..count).for_each(|_| load.record_sample(sample));
     }
 
     #[test]
@@ -130,28 +146,30 @@ mod tests {
         let phases =
             [(50, 0.5, false), (1, 0.6, true), (50, 0.3, true), (9, 0.2, true), (1, 0.2, false)];
         for (count, run_share, expected) in phases {
-            record_samples(&mut load, count, run_share, 0.0);
+            record_samples(&mut load, count, Sample { run_share, ..IDLE });
             assert_eq!(load.needs_dedicated_thread(), expected, "{count} samples of {run_share}");
         }
         load.has_several_cores = false;
-        record_samples(&mut load, 1, 1.0, 0.0);
+        record_samples(&mut load, 1, Sample { run_share: 1.0, ..IDLE });
         assert!(!load.needs_dedicated_thread());
     }
 
     #[test]
-    fn steps_are_paced_only_while_the_thread_waits_for_a_core() {
+    fn steps_are_paced_only_while_many_writes_wait_for_a_core() {
         let mut load = LoadController::new();
-        for (count, wait_share, expected_ms) in
-            [(50, 0.1, 0), (3, 0.2, 3), (50, 0.5, 10), (4, 0.1, 6)]
-        {
-            record_samples(&mut load, count, 0.5, wait_share);
+        let phases = [
+            (50, 0.1, 1e6, 0),
+            (50, 0.9, 10_000.0, 0),
+            (3, 0.2, 1e6, 6),
+            (50, 0.5, 35_000.0, 10),
+            (50, 0.5, 1e6, 20),
+            (4, 0.1, 1e6, 12),
+        ];
+        for (count, wait_share, row_rate, expected_ms) in phases {
+            record_samples(&mut load, count, Sample { wait_share, row_rate, ..IDLE });
             assert_eq!(load.step_interval(), Duration::from_millis(expected_ms));
         }
-        load.record_sample(Sample {
-            duration: Duration::from_secs(1),
-            run_share: 0.0,
-            wait_share: 0.0,
-        });
+        load.record_sample(Sample { duration: Duration::from_secs(1), ..IDLE });
         assert_eq!(load.step_interval(), Duration::ZERO);
     }
 }

@@ -366,6 +366,7 @@ impl<M: Machine> Driver<M> {
         let now = self.runner.io().now.monotonic;
         if let Some(batch) = step.batch {
             self.last_commit = batch.commit;
+            self.load.record_rows(batch.write_count());
             self.writer.append(batch);
             self.sync_deadline.get_or_insert(now + LAZY_SYNC_DELAY);
         }
