@@ -3,7 +3,7 @@
 use std::sync::mpsc;
 use std::time::Duration;
 
-use zoweave_client::types::{AgentState, MoveAgentsRequest, MoveRequest};
+use zoweave_client::types::{AgentInfo, AgentState, BatchResults, MoveAgentsRequest, MoveRequest};
 use zoweave_node::command::IdentityCommand;
 use zoweave_protocol::mutation::{self, Rule, assert_rule_is_needed};
 use zoweave_protocol::wire::SessionFrame;
@@ -410,19 +410,22 @@ fn crash_after_the_first_attach_causes_no_recovery() {
 
 #[test]
 fn attach_waits_for_the_followers_copy_of_an_earlier_logins_entry() {
-    let (mut simulation, _, bob) = start_pair(2);
-    simulation.stop_host(NODE, StopKind::Graceful);
-    simulation.run_for(SETTLE_TIME);
-    lose_session_log(&mut simulation);
+    let (mut simulation, ..) = start_pair(2);
     hold_reports(&mut simulation, vec![Host::Hub(0)]);
-    for _ in 0..2 {
-        simulation.restart_host(NODE, StopKind::Kill);
+    let (names, wait) = (vec!["carol".parse().unwrap()], Duration::ZERO);
+    let mut results: BatchResults<AgentInfo> =
+        simulation.call_node(1, IdentityCommand::Create { names, wait });
+    let AgentInfo { name, id, address, .. } = results.remove(0).unwrap();
+    let carol = Agent { node: 1, name, id, address };
+    for _ in 0..3 {
         simulation.run_for(Duration::from_millis(300));
+        assert_eq!(simulation.get_agent_info(&carol).state, AgentState::Attaching);
+        simulation.restart_host(NODE, StopKind::Kill);
     }
     simulation.hosts().for_each(|host| simulation.stop_host(host, StopKind::Kill));
     simulation.clear_frame_filter();
     simulation.start_stopped_hosts();
-    assert_eq!(wait_for_fence(&mut simulation, &bob), 0);
+    assert_eq!(wait_for_fence(&mut simulation, &carol), 0);
 }
 
 #[test]

@@ -22,8 +22,7 @@ const DISHONEST_HUB: Host = Host::Hub(1);
 const HIGH_NUMBER: u64 = 1 << 50;
 
 /// Stops Alice's node, and has hub 1 send all other members her update, as `forge` has changed it.
-/// The home hub then loses its disk, so it depends on what the honest cosigners have kept.
-fn spread_forgery(simulation: &mut Simulation, alice: &Agent, forge: fn(&mut AgentUpdate)) {
+fn send_forgery(simulation: &mut Simulation, alice: &Agent, forge: fn(&mut AgentUpdate)) {
     simulation.stop_host(NODE, StopKind::Graceful);
     let mut update = read_update(simulation, alice);
     forge(&mut update);
@@ -43,6 +42,11 @@ fn spread_forgery(simulation: &mut Simulation, alice: &Agent, forge: fn(&mut Age
         simulation.run_for(SECOND);
     }
     assert_eq!(receivers.borrow().len(), 5);
+}
+
+/// The home hub then loses its disk, so it depends on what the honest cosigners have kept.
+fn spread_forgery(simulation: &mut Simulation, alice: &Agent, forge: fn(&mut AgentUpdate)) {
+    send_forgery(simulation, alice, forge);
     // The records then decide the next attach.
     simulation.lose_session_log(ALICE_HUB);
     simulation.run_for(SECOND);
@@ -85,12 +89,17 @@ fn cosigner_cannot_hide_a_restore() {
 
 #[test]
 fn cosigner_cannot_force_a_recovery() {
-    let (mut simulation, alice, _) = start_federation();
-    spread_forgery(&mut simulation, &alice, |update| {
-        forge_attachment(update, None);
+    assert_rule_is_needed(Rule::MembersVerifyRecords, || {
+        let (mut simulation, alice, _) = start_federation();
+        send_forgery(&mut simulation, &alice, |update| {
+            forge_attachment(update, None);
+            update.record.attachment.as_mut().unwrap().fence = 1;
+        });
+        simulation.restore_host(HOME, &Backup::default());
+        simulation.run_for(SECOND);
+        simulation.start_host(NODE);
+        simulation.wait_for_state(&alice, AgentState::Attached).fence == 0
     });
-    simulation.start_host(NODE);
-    assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).fence, 0);
 }
 
 #[test]
