@@ -17,7 +17,7 @@ pub struct AgentRecord {
     pub registration: Option<Registration>,
 }
 
-/// One epoch of an agent's mailbox. A round writes it at attach and again at detach.
+/// One epoch of an agent's mailbox. A round writes it at the attach.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attachment {
     pub epoch: Epoch,
@@ -26,7 +26,7 @@ pub struct Attachment {
     /// The sequence number of the key that it attached with.
     pub sequence_number: u32,
     pub fence: u32,
-    /// The last state version that the node reported. Absent until the detach.
+    /// The last state version that the node reported. Only hubs before 0.4 wrote it, at the detach.
     pub final_version: Option<StateVersion>,
     /// The invitation of the first attach with this key. The broadcast charges the agent's
     /// rotations to it.

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use zoweave_protocol::wire::feed::FeedReply;
 use zoweave_protocol::wire::group::{GroupBody, GroupReply, GroupRequest};
 use zoweave_protocol::wire::lookup::AnswerStatus;
-use zoweave_protocol::wire::session::{Intent, Login, LoginReply, Verdict};
+use zoweave_protocol::wire::session::{Intent, LoginReply, NodeState, Verdict};
 use zoweave_protocol::wire::view::{ViewBody, ViewRequest};
 use zoweave_protocol::wire::{GroupFrame, LookupFrame, RelayFrame, SessionFrame, ViewFrame};
-use zoweave_protocol::{EnvelopeKind, Frame, HubId, Instant, Notice};
+use zoweave_protocol::{AgentId, EnvelopeKind, Frame, HubId, Instant, Notice, Tip};
 
 use crate::log_monitor::LogMonitor;
 use crate::lookup_monitor::LookupMonitor;
@@ -34,8 +34,8 @@ pub(crate) enum Activity {
 #[derive(Default)]
 pub(crate) struct FrameMonitor {
     pub lookups: LookupMonitor,
-    /// The fence that each login presented, by connection and login number.
-    presented_fences: BTreeMap<(u64, u64), u32>,
+    /// The sequence number and the fence that each login presented, by connection and login number.
+    presented_states: BTreeMap<(u64, u64), (u32, u32)>,
     /// The group that each node's connection has joined.
     joined_groups: BTreeMap<u64, HubId>,
     pub log: LogMonitor,
@@ -80,16 +80,14 @@ impl FrameMonitor {
                     fact: LogFact::VersionsConfirmed { home, versions },
                 });
             }
-            (Host::Node(_), Host::Hub(hub), Frame::Session(SessionFrame::Login(logins))) => {
-                for &Login { number, agent, tip, ref intent, .. } in logins {
-                    record(Observation::LoginSent {
-                        home: self.joined_groups[&path.connection],
-                        hub,
-                        agent,
-                        sequence_number: tip.sequence_number,
-                    });
-                    if let Intent::Attach { state, .. } = *intent {
-                        self.presented_fences.insert((path.connection, number), state.fence);
+            (Host::Node(_), Host::Hub(hub), Frame::Session(frame)) => {
+                for (number, agent, tip, state) in list_logins(frame) {
+                    let (home, sequence_number) =
+                        (self.joined_groups[&path.connection], tip.sequence_number);
+                    record(Observation::LoginSent { home, hub, agent, sequence_number });
+                    if let Some(NodeState { fence, .. }) = state {
+                        self.presented_states
+                            .insert((path.connection, number), (sequence_number, fence));
                     }
                 }
             }
@@ -99,15 +97,15 @@ impl FrameMonitor {
                 Frame::Session(SessionFrame::LoginReplies(replies)),
             ) => {
                 for &LoginReply { number, agent, ref verdict } in replies {
-                    if let Verdict::Attached { notice, .. } = verdict
-                        && let Some(fence) =
-                            self.presented_fences.remove(&(path.connection, number))
+                    if matches!(verdict, Verdict::Attached { .. } | Verdict::Resumed { .. })
+                        && let Some((sequence_number, fence)) =
+                            self.presented_states.remove(&(path.connection, number))
                         && path.is_open
                     {
-                        let sequence_number = notice.tip.sequence_number;
+                        let home = self.joined_groups[&path.connection];
                         record(Observation::Attached {
                             hub,
-                            home: notice.home(),
+                            home,
                             node,
                             agent,
                             sequence_number,
@@ -138,6 +136,25 @@ impl FrameMonitor {
             (Host::Hub(hub), _, Frame::Group(frame)) => inspect_group_frame(hub, frame, record),
             _ => {}
         }
+    }
+}
+
+/// Returns the number, agent and tip of each login or resume, and its state if it asks to attach.
+fn list_logins(frame: &SessionFrame) -> Vec<(u64, AgentId, Tip, Option<NodeState>)> {
+    match frame {
+        SessionFrame::Login(logins) => Vec::from_iter(logins.iter().map(|login| {
+            let state = match login.intent {
+                Intent::Attach { state, .. } => Some(state),
+                _ => None,
+            };
+            (login.number, login.agent, login.tip, state)
+        })),
+        SessionFrame::Resume(resumes) => Vec::from_iter(
+            resumes
+                .iter()
+                .map(|resume| (resume.number, resume.agent, resume.tip, Some(resume.state))),
+        ),
+        _ => Vec::new(),
     }
 }
 
@@ -186,7 +203,7 @@ fn list_notices(frame: &Frame) -> Vec<&Notice> {
 
 fn classify_frame(frame: &Frame) -> Option<Activity> {
     Some(match frame {
-        Frame::Session(SessionFrame::Login(_)) => Activity::Login,
+        Frame::Session(SessionFrame::Login(_) | SessionFrame::Resume(_)) => Activity::Login,
         Frame::Session(SessionFrame::LoginReplies(_)) => Activity::Verdict,
         Frame::Session(SessionFrame::Report { .. }) => Activity::VersionReport,
         Frame::Relay(RelayFrame::Transfer(_) | RelayFrame::BackgroundTransfer(_)) => {

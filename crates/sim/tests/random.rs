@@ -87,7 +87,6 @@ fn frequent_counterexamples_are_found() {
         Rule::RecipientSequenceNumberIsFixed,
         Rule::RoundWritesRecordAtAttach,
         Rule::SameProcessAttaches,
-        Rule::FirstVersionIsPresentedVersion,
     ] {
         assert_ne!(run_sweep(0..5000, Some(rule)).failures, [], "{rule:?}");
     }

@@ -1,69 +1,57 @@
-//! The life of one epoch: its attach round, its versions and notices, and its detach round.
-
-use std::time::Duration;
+//! The life of a session: its attach round, its notices, and its end.
 
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::wire::session::{LoginReply, NodeState, Predecessor, Verdict};
+use zoweave_protocol::wire::session::{LoginReply, NodeState, Verdict};
 use zoweave_protocol::{
-    AgentId, AgentRecord, Attachment, Epoch, HubId, InvitationId, Notice, Registration,
-    StateVersion, Tip,
+    AgentId, AgentRecord, Attachment, Epoch, HubId, InvitationId, Notice, Registration, Tip,
 };
 use zoweave_runtime::LinkId;
 
+use super::Sessions;
 use super::intake::PendingLogin;
 use super::logins::select_new_registration;
 use super::verdict::PresentedState;
-use super::{Sessions, Timer};
 use crate::views::Views;
 use crate::witness::{AgentEntry, Witness};
 use crate::{Context, Event};
 
-/// How long the same process can resume its epoch without a round. It covers a redial on a nearby
-/// network.
-const RESUME_WINDOW: Duration = Duration::from_millis(250);
-
+/// The service of one epoch on one link.
+#[derive(Clone, Copy)]
 pub(super) struct Session {
     pub home: HubId,
-    /// The epoch's record, without a final version.
     pub attachment: Attachment,
     pub tip: Tip,
     pub link: LinkId,
+    /// The session ends when its link closes, or its group starts another generation.
+    pub generation: u64,
     pub state: SessionState,
     /// The login that started or last resumed the epoch.
     pub login_number: u64,
-    last_version: StateVersion,
-    predecessor: Predecessor,
+    pub follows_other_process: bool,
     /// Whether `t` cosigners store the record.
-    is_recorded: bool,
+    pub is_recorded: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum SessionState {
     /// The round that writes the record is in progress.
     Attaching,
+    /// The reply to a resume waits for a batch.
+    Resuming,
     /// An acting primary has recorded the epoch, but has no notice for its key. The process excludes
     /// others as an attached one does, but neither sends nor receives.
     AwaitingNotice,
     Attached,
-    /// The link closed or the key is revoked, and the detach is not yet proposed.
-    Suspended,
-}
-
-impl Session {
-    fn to_final_attachment(&self) -> Attachment {
-        Attachment { final_version: Some(self.last_version), ..self.attachment }
-    }
 }
 
 impl Sessions {
-    /// Returns the agent's last epoch, with its last reported version if that is known.
-    pub(super) fn get_last_attachment(&self, entry: &AgentEntry) -> Option<Attachment> {
-        let served = self.sessions.get(&entry.key_state.agent).map(Session::to_final_attachment);
-        entry.attachment().into_iter().chain(served).max_by_key(|attachment| attachment.epoch)
+    pub(super) fn get_session(&self, agent: AgentId) -> Option<&Session> {
+        let session = self.sessions.get(&agent)?;
+        (self.nodes.get(&session.link)?.generation == session.generation).then_some(session)
     }
 
-    /// Continues the epoch of the same process and key on the login's link, if there is one.
-    pub(super) fn try_resume_session(
+    /// Moves a session of the same process and key to the login's link, if there is one.
+    pub(super) fn try_move_session(
         &mut self,
         context: &mut Context,
         witness: &Witness,
@@ -71,10 +59,11 @@ impl Sessions {
         presented: PresentedState,
     ) -> bool {
         let (agent, link, login_number) = (pending.login.agent, pending.link, pending.login.number);
-        let Some(session) = self.sessions.get(&agent) else { return false };
+        let Some(&session) = self.get_session(agent) else { return false };
         let Attachment { epoch, process_id, fence, .. } = session.attachment;
         if (process_id, fence, session.tip)
             != (presented.process_id, presented.node.fence, pending.login.tip)
+            || session.state == SessionState::Resuming
         {
             return false;
         }
@@ -85,17 +74,9 @@ impl Sessions {
                 None if pending.home != context.hub_id => lacks_notice = true,
                 None => return false,
             }
-        } else if session.state != SessionState::Attaching {
-            return false;
         }
-        if let Some(session) = self.remove_session(agent) {
-            let last_version = session.last_version.max(presented.node.version);
-            let state = SessionState::Attaching;
-            self.insert_session(
-                agent,
-                Session { link, state, login_number, last_version, ..session },
-            );
-        }
+        let (state, generation) = (SessionState::Attaching, self.nodes[&link].generation);
+        self.insert_session(agent, Session { link, generation, state, login_number, ..session });
         if lacks_notice {
             self.report_missing_notice(agent);
         }
@@ -106,8 +87,9 @@ impl Sessions {
     fn report_missing_notice(&mut self, agent: AgentId) {
         let session = &mut self.sessions[&agent];
         session.state = SessionState::AwaitingNotice;
-        let Session { link, login_number: number, attachment, predecessor, .. } = *session;
-        let verdict = Verdict::AwaitingNotice { epoch: attachment.epoch, predecessor };
+        let Session { link, login_number: number, attachment, follows_other_process, .. } =
+            *session;
+        let verdict = Verdict::AwaitingNotice { epoch: attachment.epoch, follows_other_process };
         self.outgoing.replies.push(link, LoginReply { number, agent, verdict });
         self.wake_logins(agent);
     }
@@ -123,13 +105,9 @@ impl Sessions {
         registration: &Registration,
     ) {
         let (agent, tip) = (pending.login.agent, pending.login.tip);
-        let last = self.get_last_attachment(entry);
+        let last = entry.attachment();
         let epoch = compute_next_epoch(view_number, entry, last.map(|last| last.epoch));
         let attachment = build_attachment(epoch, presented, pending.invitation, last);
-        let last_version = match mutation::is_removed(Rule::FirstVersionIsPresentedVersion) {
-            true => StateVersion { epoch, counter: 0 },
-            false => presented.node.version,
-        };
 
         let record = AgentRecord {
             attachment: (!mutation::is_removed(Rule::RoundWritesRecordAtAttach))
@@ -138,29 +116,28 @@ impl Sessions {
         };
         witness.record_login(context, pending.home, agent, record);
 
-        if self.sessions.get(&agent).is_some_and(|previous| previous.link != pending.link) {
-            self.notify_node(agent);
+        if self.get_session(agent).is_some_and(|previous| previous.link != pending.link) {
+            self.end_session(agent);
         }
-        self.remove_session(agent);
         if let Some(last) = last {
             self.waiting_mail.remove_agent(pending.home, last.process_id, agent);
-        }
-        let predecessor = match last.filter(|last| last.process_id != pending.process_id) {
-            None => Predecessor::Same,
-            Some(Attachment { final_version: Some(version), .. }) if version <= last_version => {
-                Predecessor::Compared
+            if last.invitation == pending.invitation {
+                self.waiting_mail.record_successor(
+                    pending.home,
+                    last.process_id,
+                    pending.process_id,
+                );
             }
-            Some(_) => Predecessor::Uncompared,
-        };
+        }
         let session = Session {
             home: pending.home,
             attachment,
             tip,
             link: pending.link,
+            generation: self.nodes[&pending.link].generation,
             state: SessionState::Attaching,
             login_number: pending.login.number,
-            last_version,
-            predecessor,
+            follows_other_process: last.is_some_and(|last| last.process_id != pending.process_id),
             is_recorded: false,
         };
         self.insert_session(agent, session);
@@ -173,7 +150,10 @@ impl Sessions {
         attachment: Option<Attachment>,
         notice: Option<&Notice>,
     ) {
-        let Some(session) = self.sessions.get_mut(&agent) else { return };
+        if self.get_session(agent).is_none() {
+            return;
+        }
+        let session = &mut self.sessions[&agent];
         let notice = notice.filter(|notice| notice.tip == session.tip);
         if notice.is_none() && session.home == context.hub_id {
             return;
@@ -201,7 +181,7 @@ impl Sessions {
         home: HubId,
         agent: AgentId,
     ) {
-        if let Some(session) = self.sessions.get(&agent)
+        if let Some(session) = self.get_session(agent)
             && session.home == home
             && matches!(session.state, SessionState::Attached | SessionState::AwaitingNotice)
             && let Some(notice) = witness.get_notice(context, home, agent)
@@ -213,7 +193,7 @@ impl Sessions {
     pub(super) fn complete_attaches(&mut self, context: &mut Context, views: &Views) {
         for (epoch, notice) in std::mem::take(&mut self.witnessed_attaches) {
             let agent = notice.agent;
-            if let Some(session) = self.sessions.get_mut(&agent)
+            if let Some(&session) = self.get_session(agent)
                 && session.state == SessionState::Attaching
                 && session.attachment.epoch == epoch
             {
@@ -222,28 +202,30 @@ impl Sessions {
                     *held = Some((epoch, notice));
                     continue;
                 }
-                session.state = SessionState::Attached;
-                let Session { home, login_number: number, predecessor, .. } = *session;
+                let Session { home, follows_other_process, .. } = session;
                 let logged_version =
                     views.get_entry_summary(home, agent).map(|entry| entry.version);
-                let verdict = Verdict::Attached { epoch, notice, predecessor, logged_version };
-                self.outgoing.replies.push(session.link, LoginReply { number, agent, verdict });
-                context.emit(Event::AgentAttached { agent, link: session.link });
-                self.wake_logins(agent);
+                let verdict =
+                    Verdict::Attached { epoch, notice, follows_other_process, logged_version };
+                self.mark_attached(context, agent, verdict);
             }
         }
     }
 
-    /// Returns whether `agent` is attached on `link`.
-    pub(super) fn record_version(
+    /// Answers the login or resume of the agent's session with `verdict`, and starts to serve it.
+    pub(super) fn mark_attached(
         &mut self,
-        link: LinkId,
+        context: &mut Context,
         agent: AgentId,
-        version: StateVersion,
-    ) -> bool {
-        let Some(session) = self.get_attached_session(agent, link) else { return false };
-        session.last_version = session.last_version.max(version);
-        true
+        verdict: Verdict,
+    ) {
+        let session = &mut self.sessions[&agent];
+        session.state = SessionState::Attached;
+        let Session { link, login_number: number, .. } = *session;
+        self.nodes[&link].attached_count += 1;
+        self.outgoing.replies.push(link, LoginReply { number, agent, verdict });
+        context.emit(Event::AgentAttached { agent, link });
+        self.wake_logins(agent);
     }
 
     pub(super) fn refresh_notices(
@@ -254,55 +236,21 @@ impl Sessions {
         agents: Vec<AgentId>,
     ) {
         for agent in agents {
-            if let Some(session) = self.get_attached_session(agent, link) {
-                witness.request_notice(context, session.home, agent);
+            if self.get_attached_link(agent) == Some(link) {
+                witness.request_notice(context, self.nodes[&link].home, agent);
             }
         }
     }
 
-    /// Stops serving the epoch, tells the node, and schedules the detach round.
-    pub(super) fn suspend_session(&mut self, context: &Context, agent: AgentId) {
-        self.notify_node(agent);
-        let Some(session) = self.sessions.get_mut(&agent) else { return };
-        session.state = SessionState::Suspended;
-        self.timers.set_if_earlier(Timer::Detach(agent), context.io.now.monotonic + RESUME_WINDOW);
-        self.wake_logins(agent);
-    }
-
-    /// Proposes the epoch's final version. Nothing is confirmed in the epoch afterwards.
-    pub(super) fn end_session(
-        &mut self,
-        context: &mut Context,
-        witness: &mut Witness,
-        agent: AgentId,
-    ) {
-        if let Some(session) = self.remove_session(agent) {
-            witness.propose_record(
-                context,
-                session.home,
-                agent,
-                session.to_final_attachment().into(),
-            );
-            self.wake_logins(agent);
-        }
-    }
-
-    fn get_attached_session(&mut self, agent: AgentId, link: LinkId) -> Option<&mut Session> {
-        self.sessions
-            .get_mut(&agent)
-            .filter(|session| (session.link, session.state) == (link, SessionState::Attached))
-    }
-
-    /// Tells the agent's node that its session ends.
-    pub(super) fn notify_node(&mut self, agent: AgentId) {
-        let Some(&Session { link, state, login_number: number, attachment, .. }) =
-            self.sessions.get(&agent)
+    /// Stops serving the agent, and tells its node. The session log has its last version.
+    pub(super) fn end_session(&mut self, agent: AgentId) {
+        let Some(Session { link, state, login_number: number, attachment, .. }) =
+            self.remove_session(agent)
         else {
             return;
         };
         match state {
-            _ if !self.nodes.contains_key(&link) => {}
-            SessionState::Attaching => {
+            SessionState::Attaching | SessionState::Resuming => {
                 self.outgoing
                     .replies
                     .push(link, LoginReply { number, agent, verdict: Verdict::Retry });
@@ -310,21 +258,21 @@ impl Sessions {
             SessionState::Attached | SessionState::AwaitingNotice => {
                 self.outgoing.detached.push(link, (agent, attachment.epoch))
             }
-            SessionState::Suspended => {}
         }
+        self.wake_logins(agent);
     }
 
-    fn insert_session(&mut self, agent: AgentId, session: Session) {
-        self.nodes[&session.link].agents.insert(agent);
+    /// Replaces the agent's session with one that is not attached yet.
+    pub(super) fn insert_session(&mut self, agent: AgentId, session: Session) {
+        self.remove_session(agent);
         self.sessions.insert(agent, session);
     }
 
-    pub(super) fn remove_session(&mut self, agent: AgentId) -> Option<Session> {
-        let session = self.sessions.swap_remove(&agent)?;
-        self.timers.cancel(&Timer::Detach(agent));
-        if let Some(node) = self.nodes.get_mut(&session.link) {
-            node.agents.swap_remove(&agent);
-        }
+    fn remove_session(&mut self, agent: AgentId) -> Option<Session> {
+        let session = *self.get_session(agent)?;
+        self.sessions.swap_remove(&agent);
+        self.nodes[&session.link].attached_count -=
+            usize::from(session.state == SessionState::Attached);
         Some(session)
     }
 }

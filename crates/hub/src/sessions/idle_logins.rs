@@ -1,59 +1,82 @@
-//! Paces the logins of idle agents after a change of the primary.
+//! Paces the logins and resumes of idle agents.
 //!
-//! No message waits for these logins, so they get only the capacity that the group has to spare. The
+//! No message waits for them, so they get only the capacity that the group has to spare. For logins, the
 //! queueing delay of its rounds measures that. journal/unnoticed-restore.md has the measurements.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use zoweave_protocol::wire::session::LoginPurpose;
+use zoweave_protocol::wire::session::{LoginPurpose, MAX_BATCH_LENGTH};
 use zoweave_protocol::{HubId, Instant};
 
 use super::Sessions;
-use super::groups::GroupSessions;
+use super::grant_requests::GrantRequests;
 use super::login_grants::send_grant;
 use crate::Context;
 use crate::witness::Witness;
 
 /// Each stage of this many logins takes a fraction of a step.
-const BATCH_LENGTH: usize = 48;
-/// The interval between full batches is this many queueing delays.
+const LOGIN_BATCH_LENGTH: usize = 48;
+/// The interval between full batches of logins is this many queueing delays.
 const INTERVAL_FACTOR: u32 = 4;
-const BATCH_INTERVALS: RangeInclusive<Duration> =
+const LOGIN_INTERVALS: RangeInclusive<Duration> =
     Duration::from_millis(5)..=Duration::from_millis(250);
+/// Between full frames of resumes. A busy hub has longer steps, and grants about one frame in each.
+const RESUME_INTERVAL: Duration = Duration::from_millis(8);
+
+#[derive(Default)]
+pub(super) struct IdleGrants {
+    pub requests: GrantRequests,
+    next_grant_at: Instant,
+}
 
 impl Sessions {
     pub(super) fn grant_idle_logins(&mut self, context: &mut Context, witness: &Witness) {
-        let now = context.io.now.monotonic;
+        let may_resume = !self.resumes.has_due_resumes();
         for (&home, group) in &mut self.groups {
-            while group.get_idle_grant_time(witness, home).is_some_and(|time| time <= now)
-                && let Some((link, count)) = group.idle_requests.pop_request(BATCH_LENGTH)
-            {
-                let interval = compute_batch_interval(context, witness, home);
-                group.next_idle_grant_at = group.next_idle_grant_at.max(now - interval / 2)
-                    + interval * count as u32 / BATCH_LENGTH as u32;
-                send_grant(context, link, LoginPurpose::IdleAgents, BATCH_LENGTH);
+            if group.idle_logins.get_grant_time(witness, home).is_some() {
+                let pace = (LOGIN_BATCH_LENGTH, compute_login_interval(witness, home));
+                group.idle_logins.send_grants(context, LoginPurpose::IdleAgents, pace);
+            }
+            if may_resume && group.idle_resumes.get_grant_time(witness, home).is_some() {
+                let pace = (MAX_BATCH_LENGTH, RESUME_INTERVAL);
+                group.idle_resumes.send_grants(context, LoginPurpose::IdleResumes, pace);
             }
         }
     }
 
     pub(super) fn compute_next_idle_grant_time(&self, witness: &Witness) -> Option<Instant> {
-        let groups = self.groups.iter();
-        groups.filter_map(|(&home, group)| group.get_idle_grant_time(witness, home)).min()
+        let times = self.groups.iter().flat_map(|(&home, group)| {
+            [&group.idle_logins, &group.idle_resumes]
+                .map(|grants| grants.get_grant_time(witness, home))
+        });
+        times.flatten().min()
     }
 }
 
-impl GroupSessions {
-    fn get_idle_grant_time(&self, witness: &Witness, home: HubId) -> Option<Instant> {
-        self.idle_requests.is_grantable(witness, home).then_some(self.next_idle_grant_at)
+impl IdleGrants {
+    fn get_grant_time(&self, witness: &Witness, home: HubId) -> Option<Instant> {
+        self.requests.is_grantable(witness, home).then_some(self.next_grant_at)
+    }
+
+    fn send_grants(
+        &mut self,
+        context: &mut Context,
+        purpose: LoginPurpose,
+        (batch_length, interval): (usize, Duration),
+    ) {
+        let now = context.io.now.monotonic;
+        while self.next_grant_at <= now
+            && let Some((link, count)) = self.requests.pop_request(batch_length)
+        {
+            self.next_grant_at = self.next_grant_at.max(now - interval / 2)
+                + interval * count as u32 / batch_length as u32;
+            send_grant(context, link, purpose, batch_length);
+        }
     }
 }
 
-fn compute_batch_interval(context: &Context, witness: &Witness, home: HubId) -> Duration {
-    // A home hub that has returned will take over soon, and every agent then logs in again.
-    if context.links.is_responsive(home) {
-        return *BATCH_INTERVALS.end();
-    }
+fn compute_login_interval(witness: &Witness, home: HubId) -> Duration {
     (witness.get_round_queueing_delay(home) * INTERVAL_FACTOR)
-        .clamp(*BATCH_INTERVALS.start(), *BATCH_INTERVALS.end())
+        .clamp(*LOGIN_INTERVALS.start(), *LOGIN_INTERVALS.end())
 }

@@ -27,6 +27,8 @@ pub(super) struct PendingLogin {
     /// The group that the link has joined.
     pub home: HubId,
     pub process_id: ProcessId,
+    /// The link's, when the login was last examined.
+    pub generation: u64,
     /// Where the node's events must continue if the hub lacks its tip.
     pub next_event: Option<u32>,
     /// Whether the login's events merged, and end before its tip.
@@ -71,6 +73,7 @@ impl Sessions {
                 is_entry_appended: false,
                 is_enrolled: false,
                 process_id: node.process_id,
+                generation: node.generation,
                 next_event: None,
                 is_paging: false,
                 probe: None,

@@ -10,7 +10,8 @@ use zoweave_protocol::session_log::SessionEntry;
 use zoweave_protocol::wire::session::{
     CloneKey, Intent, Login, LoginRefusal, MAX_EVENT_COUNT, Verdict,
 };
-use zoweave_protocol::{AgentId, AgentRecord, Epoch, HubId, Registration, Tip};
+use zoweave_protocol::{AgentId, AgentRecord, Epoch, HubId, ProcessId, Registration, Tip};
+use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::Cost;
 
 use super::intake::PendingLogin;
@@ -30,9 +31,9 @@ impl Sessions {
         witness: &mut Witness,
         views: &mut Views,
     ) {
-        while let Some(agent) = self
-            .due_agents
-            .pop_front_if(|_| context.io.budget.try_charge(LOGIN_VERDICTS, Cost::of_rows(4)))
+        while (self.due_index > 0 || !self.due_agents.is_empty())
+            && context.io.budget.try_charge(LOGIN_VERDICTS, Cost::of_rows(4))
+            && let Some(agent) = self.pop_due_agent()
         {
             let Some(mut logins) = self.waiting_logins.get_mut(&agent).map(std::mem::take) else {
                 continue;
@@ -48,8 +49,21 @@ impl Sessions {
             }
         }
         if self.waiting_logins.is_empty() {
-            (self.waiting_logins, self.due_agents) = Default::default();
+            (self.waiting_logins, self.due_agents, self.due_index) = Default::default();
         }
+    }
+
+    /// A removal moves the last entry of `waiting_logins`, so the descending index skips none.
+    fn pop_due_agent(&mut self) -> Option<AgentId> {
+        self.due_agents.pop_front().or_else(|| {
+            self.due_index = self.due_index.min(self.waiting_logins.len()).checked_sub(1)?;
+            Some(*self.waiting_logins.get_index(self.due_index)?.0)
+        })
+    }
+
+    pub(super) fn wake_all_logins(&mut self) {
+        self.due_index = self.waiting_logins.len();
+        self.resumes.wake_all();
     }
 
     pub(super) fn wake_logins(&mut self, agent: AgentId) {
@@ -82,6 +96,10 @@ impl Sessions {
         pending: &mut PendingLogin,
     ) -> Option<()> {
         let Login { agent, tip, .. } = pending.login;
+        let generation = self.nodes[&pending.link].generation;
+        if std::mem::replace(&mut pending.generation, generation) != generation {
+            (pending.is_entry_appended, pending.liveness_probe_number) = (false, None);
+        }
         let is_current = witness.poll_agent_current(pending.home, agent);
         let entry = witness.get_hosted_agent(context, pending.home, agent);
         let may_be_duplicitous = entry.as_ref().is_none_or(|entry| entry.is_duplicitous);
@@ -149,7 +167,7 @@ impl Sessions {
             }
         };
         // A restore of this hub can bring back an unacknowledged attachment of an earlier process.
-        let is_superseded = self.get_last_attachment(entry).is_some_and(|last| {
+        let is_superseded = entry.attachment().is_some_and(|last| {
             last.process_id != pending.process_id
                 && last.sequence_number > tip.sequence_number
                 && Some(last.epoch) > attached_epoch
@@ -174,11 +192,11 @@ impl Sessions {
         }
         witness.poll_agent_current(pending.home, agent).then_some(())?;
         views.get_serving_view(pending.home)?;
-        if self.is_outdated_login(pending) {
+        if self.is_outdated_login(agent, pending.process_id, pending.login.number) {
             self.send_verdict(pending, Verdict::Retry);
             return Some(());
         }
-        if self.is_reserved_for_other_link(pending) {
+        if self.is_reserved_for_other_link(agent, pending.link) {
             return None;
         }
         let has_left = has_left_group(pending.home, entry);
@@ -192,7 +210,7 @@ impl Sessions {
         }
         let is_in_use = pending.login.intent != Intent::TakeOver
             && self.detect_clone(context, pending, entry, CloneKey::Current)?;
-        self.require_running_process(pending, self.get_last_attachment(entry))?;
+        self.require_running_process(pending, entry.attachment())?;
         let verdict = match pending.login.intent {
             _ if is_in_use => Verdict::InUse,
             Intent::Inquire | Intent::TakeOver if has_left => {
@@ -237,7 +255,7 @@ impl Sessions {
         let has_moved_away = entry.key_state.home_hub != home;
         let move_count = entry.key_state.move_count.saturating_sub(has_moved_away.into());
         let is_relevant = |epoch: Epoch| epoch.move_count >= move_count;
-        let last = self.get_last_attachment(entry).filter(|last| is_relevant(last.epoch));
+        let last = entry.attachment().filter(|last| is_relevant(last.epoch));
         let summary = views.get_entry_summary(home, agent);
         let min_trusted_number = views.get_min_trusted_number(home);
         let has_lost_attach =
@@ -250,12 +268,11 @@ impl Sessions {
         let summary = summary.filter(|summary| is_entry_relevant || node.version < summary.version);
         let has_attached_elsewhere = has_moved_away
             && last.is_some_and(|last| last.epoch.move_count >= entry.key_state.move_count);
-        // The round removes the final version, so a crash after it must find an entry. The entry
-        // also needs the node's mail fence, since the node reports no message that fails under it.
-        let needs_entry = last.is_none_or(|last| match summary {
-            Some(summary) => summary.mail_fence < node.mail_fence,
-            None => last.final_version.is_some() || node.mail_fence > last.sequence_number,
-        }) && !mutation::is_removed(Rule::EntryPrecedesAttachRound);
+        // A crash after the round must find an entry. That also needs the node's mail fence, since
+        // the node reports no message that fails under it.
+        let needs_entry = (last.is_none()
+            || summary.is_none_or(|summary| summary.mail_fence < node.mail_fence))
+            && !mutation::is_removed(Rule::EntryPrecedesAttachRound);
         let freshness = match check_freshness(presented, last, summary) {
             Freshness::Current if has_lost_attach && node.is_recovering => Freshness::NeedsImport,
             Freshness::Current if has_lost_attach => Freshness::Unconfirmed,
@@ -288,8 +305,8 @@ impl Sessions {
                 let new_entry = (node_entry.filter(|_| needs_entry))
                     .map(|entry| SessionEntry { version: node.version, ..*entry });
                 self.require_confirmed_entry(context, views, pending, new_entry)?;
-                // A resumed session continues as if its link had stayed open, so it needs no majority.
-                if !self.try_resume_session(context, witness, pending, presented) {
+                // A moved session continues as if its link had stayed open, so it needs no majority.
+                if !self.try_move_session(context, witness, pending, presented) {
                     let (number, login) =
                         (views.get_serving_view(home)?.number, (&*pending, entry));
                     self.start_session(context, witness, number, login, presented, &registration);
@@ -309,9 +326,9 @@ impl Sessions {
         Some(())
     }
 
-    fn is_reserved_for_other_link(&self, pending: &PendingLogin) -> bool {
-        let reservation = self.reservations.get(&pending.login.agent);
-        reservation.is_some_and(|&(link, _)| link != pending.link && self.accepts_logins(link))
+    pub(super) fn is_reserved_for_other_link(&self, agent: AgentId, own_link: LinkId) -> bool {
+        let reservation = self.reservations.get(&agent);
+        reservation.is_some_and(|&(link, _)| link != own_link && self.accepts_logins(link))
     }
 
     /// The node will sign the next event, so `t` cosigners must store this one first.
@@ -333,10 +350,14 @@ impl Sessions {
     }
 
     /// Whether the same process has since attached through a later login, on another link.
-    fn is_outdated_login(&self, pending: &PendingLogin) -> bool {
-        self.sessions.get(&pending.login.agent).is_some_and(|session| {
-            session.attachment.process_id == pending.process_id
-                && session.login_number > pending.login.number
+    pub(super) fn is_outdated_login(
+        &self,
+        agent: AgentId,
+        process_id: ProcessId,
+        number: u64,
+    ) -> bool {
+        self.get_session(agent).is_some_and(|session| {
+            session.attachment.process_id == process_id && session.login_number > number
         })
     }
 }

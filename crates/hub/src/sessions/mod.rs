@@ -3,8 +3,9 @@
 //! A login passes through three stages, each in batches: [`intake`] verifies its signature and
 //! merges its events, [`logins`] decides its verdict, and [`epochs`] has a round write the record
 //! before the node may act. While the agent is attached, [`reports`] writes its state versions to the
-//! session log, with which [`verdict`] compares the next login. A hub serves each group whose
-//! primary it is ([`groups`]).
+//! session log, with which [`verdict`] compares the next login. An epoch belongs to a node process,
+//! which [`resumes`] it on a new link or at a new primary. A hub serves each group whose primary it
+//! is ([`groups`]).
 //! docs/protocol/sessions.md gives the rules.
 
 mod counters;
@@ -22,13 +23,14 @@ mod nodes;
 mod probes;
 mod registrations;
 mod reports;
+mod resumes;
 mod verdict;
 mod waiting_mail;
 
 use std::collections::VecDeque;
 
 use zoweave_protocol::collections::{HashMap, HashSet};
-use zoweave_protocol::wire::session::{CloneKey, LinkBatches, LoginPurpose, LoginReply};
+use zoweave_protocol::wire::session::{CloneKey, LinkBatches, LoginReply};
 use zoweave_protocol::wire::{EarlyFrame, SessionFrame, split_into_batches};
 use zoweave_protocol::{AgentId, Digest, Epoch, HubId, Instant, InvitationId, Notice, Tip};
 use zoweave_runtime::scheduling::FairQueue;
@@ -44,6 +46,7 @@ pub use self::limits::SessionLimits;
 use self::login_grants::LoginGrants;
 use self::nodes::{Admission, NodeLink};
 use self::registrations::ListRequest;
+use self::resumes::PendingResumes;
 use self::waiting_mail::WaitingMail;
 use crate::views::Views;
 use crate::witness::Witness;
@@ -56,6 +59,7 @@ const LOGIN_VERDICTS: Job = Job("login verdicts");
 pub struct Sessions {
     admission: Admission,
     nodes: HashMap<LinkId, NodeLink>,
+    /// Includes those that have ended with their link or their generation. Use [`Self::get_session`].
     sessions: HashMap<AgentId, Session>,
     /// By home hub.
     groups: HashMap<HubId, GroupSessions>,
@@ -68,12 +72,13 @@ pub struct Sessions {
     waiting_logins: HashMap<AgentId, Vec<PendingLogin>>,
     /// The agents whose waiting logins may have become decidable.
     due_agents: VecDeque<AgentId>,
+    /// The entries of `waiting_logins` below this index may have become decidable too.
+    due_index: usize,
+    resumes: PendingResumes,
     /// Completed attach rounds whose replies are not yet sent.
     witnessed_attaches: Vec<(Epoch, Notice)>,
     /// For each agent that is about to recover, the link that was told that it may.
     reservations: HashMap<AgentId, (LinkId, Tip)>,
-    /// For each agent whose detach round a stopping node waits for, that node's link.
-    leaving_agents: HashMap<AgentId, LinkId>,
     list_requests: VecDeque<ListRequest>,
     /// The links that get the next probe.
     unprobed_links: HashSet<LinkId>,
@@ -98,28 +103,29 @@ struct Outgoing {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 enum Timer {
     Counters,
-    Detach(AgentId),
     /// Drops the waiting logins of closed links.
     DiscardLogins,
     /// Ends a graceful stop's wait for other members to take over.
     Handover,
     Probe(LinkId),
     Reservation(AgentId),
+    /// Ends a graceful stop's wait for the confirmation of the last reports.
+    Stop,
 }
 
 impl Sessions {
     /// Returns the link on which `agent` may send and receive envelopes.
     pub fn get_attached_link(&self, agent: AgentId) -> Option<LinkId> {
-        let session = self.sessions.get(&agent)?;
+        let session = self.get_session(agent)?;
         (session.state == SessionState::Attached).then_some(session.link)
     }
 
     pub fn get_home(&self, agent: AgentId) -> Option<HubId> {
-        Some(self.sessions.get(&agent)?.home)
+        Some(self.get_session(agent)?.home)
     }
 
     pub fn count_attached_agents(&self) -> usize {
-        self.sessions.values().filter(|session| session.state == SessionState::Attached).count()
+        self.nodes.values().map(|node| node.attached_count).sum()
     }
 
     /// Returns the group that `link` has joined, and the process that has proved its id there.
@@ -133,6 +139,8 @@ impl Sessions {
 
     pub(crate) fn start(context: &mut Context) -> Self {
         context.io.budget.mark_urgent(LOGIN_VERDICTS);
+        context.io.budget.mark_urgent(resumes::RESUMING);
+        context.io.budget.mark_urgent(reports::CONFIRMATION);
         Self::default()
     }
 
@@ -165,12 +173,10 @@ impl Sessions {
                 self.login_grants.close_grant(self.nodes[&link].process_id);
                 self.enqueue_logins(context, link, logins);
             }
+            SessionFrame::Resume(resumes) => self.enqueue_resumes(context, link, resumes),
             SessionFrame::RequestLogins { purpose, login_count } => {
                 let NodeLink { home, invitation, .. } = self.nodes[&link];
-                let requests = match purpose {
-                    LoginPurpose::RoutineRotations => &mut self.groups[&home].rotation_requests,
-                    LoginPurpose::IdleAgents => &mut self.groups[&home].idle_requests,
-                };
+                let requests = self.groups[&home].get_requests_mut(purpose);
                 requests.add_request(invitation, link, login_count as usize)
             }
             SessionFrame::Report { reports, confirmation } => {
@@ -181,7 +187,7 @@ impl Sessions {
             }
             SessionFrame::ProbeReply { number } => self.handle_probe_reply(context, link, number),
             SessionFrame::Counters(counters) => views.handle_returned_counters(context, &counters),
-            SessionFrame::Leave => self.handle_leave(context, witness, link),
+            SessionFrame::Leave => self.handle_leave(context, views, link),
             SessionFrame::ListRegistrations { .. } if self.nodes[&link].home != context.hub_id => {
                 context.reject_frame(link, "ListRegistrations")
             }
@@ -201,6 +207,7 @@ impl Sessions {
             | SessionFrame::ConfirmVersions(_)
             | SessionFrame::Notices(_)
             | SessionFrame::Detached(_)
+            | SessionFrame::DetachedAll
             | SessionFrame::Probe { .. }
             | SessionFrame::ClonesDetected(_)
             | SessionFrame::MailWaiting(_)
@@ -221,40 +228,35 @@ impl Sessions {
         match event {
             Event::LinkClosed { link } => self.handle_link_closed(context, *link),
             Event::ViewChanged { home } => self.handle_view_change(context, views, *home),
-            Event::PrimaryEnded { home } => self.drop_group_sessions(*home),
+            Event::PrimaryEnded { home } => self.handle_primary_end(context, *home),
             &Event::BatchConfirmed { home, batch } => {
-                self.handle_confirmed_batch(context, home, batch)
+                self.groups.entry(home).or_default().confirmed_batch = Some(batch);
+                self.release_batch_waiters(context, views, home)
             }
             Event::AgentCurrent { home, agent } => {
                 self.wake_logins(*agent);
+                self.resumes.wake_agent(*agent);
                 self.repeat_announcement(context, witness, *home, *agent);
             }
             Event::WitnessCurrent | Event::WitnessResumed { .. } => {
                 self.waiting_mail.provisional_processes = HashMap::default();
-                self.due_agents.extend(self.waiting_logins.keys())
+                self.wake_all_logins()
             }
             Event::NoticesRenewed { home, agents } => {
                 agents
                     .iter()
                     .for_each(|agent| self.push_renewed_notice(context, witness, *home, *agent));
             }
-            Event::LoginsRequired => {
-                for agent in self.sessions.keys().copied().collect::<Vec<_>>() {
-                    self.suspend_session(context, agent);
-                }
-            }
+            Event::LoginsRequired => self.drop_group_sessions(context, context.hub_id),
             Event::AgentWitnessed { agent, tip, attachment, notice, .. } => {
                 self.handle_witnessed_epoch(context, *agent, *attachment, notice.as_ref());
                 self.handle_witnessed_tip(*agent, *tip);
-                if attachment.is_some_and(|attachment| attachment.final_version.is_some()) {
-                    self.handle_witnessed_detach(context, *agent);
-                }
             }
             Event::LogExtended { agent, events, .. } => {
-                if let (Some(session), Some(event)) = (self.sessions.get(agent), events.last())
+                if let (Some(session), Some(event)) = (self.get_session(*agent), events.last())
                     && event.sequence_number() > session.tip.sequence_number
                 {
-                    self.suspend_session(context, *agent);
+                    self.end_session(*agent);
                 }
                 self.wake_logins(*agent);
                 let new_tip = events.last().map(|event| event.tip());
@@ -263,10 +265,7 @@ impl Sessions {
                 }
             }
             Event::DuplicityFound { evidence } => {
-                self.suspend_session(context, evidence.agent());
-                // No round follows for a duplicitous agent, so a stopping node must not await one.
-                self.end_session(context, witness, evidence.agent());
-                self.handle_witnessed_detach(context, evidence.agent());
+                self.end_session(evidence.agent());
                 self.wake_logins(evidence.agent());
             }
             Event::MailWaiting { home, agent } => {
@@ -287,18 +286,19 @@ impl Sessions {
         let now = context.io.now.monotonic;
         while let Some(timer) = self.timers.pop_due(now) {
             match timer {
-                Timer::Detach(agent) => self.end_session(context, witness, agent),
-                Timer::DiscardLogins => self.due_agents.extend(self.waiting_logins.keys()),
-                Timer::Counters | Timer::Handover => {}
+                Timer::DiscardLogins => self.wake_all_logins(),
+                Timer::Counters | Timer::Handover | Timer::Stop => {}
                 Timer::Probe(link) => context.close_link(link),
                 Timer::Reservation(agent) => self.end_reservation(agent),
             }
         }
+        self.flush_groups(context, views);
         self.complete_attaches(context, views);
+        self.decide_resumes(context, witness, views);
         self.verify_logins(context, witness);
         self.decide_logins(context, witness, views);
         self.answer_list_requests(context, witness);
-        self.flush_groups(context, witness, views);
+        self.send_released_announcements(context);
         self.send_probes(context);
         self.send_changed_counters(context, views);
         self.outgoing.send_frames(context);
@@ -316,7 +316,10 @@ impl Sessions {
     }
 
     fn count_unanswered_logins(&self, witness: &Witness) -> usize {
-        self.unverified_logins.len() + self.due_agents.len() + witness.count_proposals()
+        self.unverified_logins.len()
+            + self.due_agents.len()
+            + self.due_index
+            + witness.count_proposals()
     }
 }
 

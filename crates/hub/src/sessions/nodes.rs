@@ -3,19 +3,19 @@
 use std::time::Duration;
 
 use zoweave_protocol::collections::{Cache, HashMap, HashSet};
-use zoweave_protocol::wire::session::ProcessProof;
+use zoweave_protocol::wire::session::{LoginPurpose, ProcessProof};
 use zoweave_protocol::wire::{EarlyFrame, LinkError, SessionFrame};
 use zoweave_protocol::{AgentId, Digest, HubId, Invitation, InvitationId, ProcessId};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::Coalescer;
 
 use super::limits::Charge;
+use super::reports::BatchWaiter;
 use super::{Sessions, Timer};
 use crate::Context;
 use crate::limits::Limit;
 use crate::links::{LinkRole, NodeCredential};
 use crate::views::Views;
-use crate::witness::Witness;
 
 /// A node with one link per agent presents one invitation thousands of times.
 const VERIFIED_INVITATION_CAPACITY: usize = 4096;
@@ -24,6 +24,9 @@ const JOINED_PROCESS_CAPACITY: usize = 65_536;
 
 /// Lets one pass over the waiting logins serve all links that close together.
 const DISCARD_DELAY: Duration = Duration::from_secs(1);
+
+/// Follows [`SessionFrame::Leave`]. No session has it.
+const LEFT_GENERATION: u64 = u64::MAX;
 
 pub(super) struct Admission {
     /// The TLS exporter values of the links that have not joined.
@@ -39,16 +42,21 @@ pub(super) struct NodeLink {
     pub binding: Digest,
     pub invitation: InvitationId,
     pub process_id: ProcessId,
-    /// The agents whose session is on this link.
-    pub agents: HashSet<AgentId>,
+    /// The group's, or [`LEFT_GENERATION`].
+    pub generation: u64,
+    pub attached_count: usize,
     pub sent_probe: u64,
     pub answered_probe: u64,
     /// The agents with a login that waits for this link's probe reply.
     pub probing_agents: HashSet<AgentId>,
     pub link_checks: Coalescer,
-    /// After [`SessionFrame::Leave`], the number of agents whose detach round is incomplete.
-    leaving_agent_count: Option<usize>,
     _charge: Charge,
+}
+
+impl NodeLink {
+    pub fn is_leaving(&self) -> bool {
+        self.generation == LEFT_GENERATION
+    }
 }
 
 impl Default for Admission {
@@ -141,12 +149,12 @@ impl Sessions {
             binding,
             invitation: id,
             process_id,
-            agents: HashSet::default(),
+            generation: self.groups.entry(home).or_default().generation,
+            attached_count: 0,
             sent_probe: 0,
             answered_probe: 0,
             probing_agents: HashSet::default(),
             link_checks: Coalescer::default(),
-            leaving_agent_count: None,
             _charge: charge,
         };
         context.admit_node(link, credential);
@@ -156,16 +164,14 @@ impl Sessions {
         if let Some(view) = views.get_view(home) {
             context.io.send_early(link, EarlyFrame::new(SessionFrame::View(view)));
         }
-        let group = self.groups.entry(home).or_default();
+        let group = &mut self.groups[&home];
         group.links.insert(link);
         group.is_guest = home != context.hub_id;
-        for agent in self.waiting_mail.add_link(home, process_id, link) {
-            self.outgoing.waiting_mail.push(link, agent);
-        }
+        self.waiting_mail.add_link(home, process_id, link);
     }
 
     pub(super) fn accepts_logins(&self, link: LinkId) -> bool {
-        self.nodes.get(&link).is_some_and(|node| node.leaving_agent_count.is_none())
+        self.nodes.get(&link).is_some_and(|node| !node.is_leaving())
     }
 
     /// Counts queued work against the link's invitation, or closes the link if that has too much.
@@ -187,41 +193,27 @@ impl Sessions {
         self.waiting_mail.remove_link(node.home, node.process_id, link);
         self.timers.cancel(&Timer::Probe(link));
         self.due_agents.extend(node.probing_agents);
-        group.rotation_requests.remove_link(node.invitation, link);
-        group.idle_requests.remove_link(node.invitation, link);
-        node.agents.into_iter().for_each(|agent| self.suspend_session(context, agent));
+        for purpose in
+            [LoginPurpose::RoutineRotations, LoginPurpose::IdleAgents, LoginPurpose::IdleResumes]
+        {
+            group.get_requests_mut(purpose).remove_link(node.invitation, link);
+        }
         if !self.waiting_logins.is_empty() {
             self.timers
                 .set_if_earlier(Timer::DiscardLogins, context.io.now.monotonic + DISCARD_DELAY);
         }
     }
 
-    pub(super) fn handle_leave(
-        &mut self,
-        context: &mut Context,
-        witness: &mut Witness,
-        link: LinkId,
-    ) {
+    pub(super) fn handle_leave(&mut self, context: &mut Context, views: &mut Views, link: LinkId) {
         let node = &mut self.nodes[&link];
-        let agents = std::mem::take(&mut node.agents);
-        if *node.leaving_agent_count.get_or_insert(agents.len()) == 0 {
-            context.io.send(link, SessionFrame::Left);
+        if node.is_leaving() {
+            return;
         }
-        for agent in agents {
-            self.leaving_agents.insert(agent, link);
-            self.end_session(context, witness, agent);
+        (node.generation, node.attached_count) = (LEFT_GENERATION, 0);
+        match views.flush_reports(context.io.now.monotonic, node.home) {
+            Some(batch) => self.groups[&node.home].add_waiter(batch, BatchWaiter::Leave(link)),
+            None => context.io.send(link, SessionFrame::Left),
         }
-    }
-
-    pub(super) fn handle_witnessed_detach(&mut self, context: &mut Context, agent: AgentId) {
-        if let Some(link) = self.leaving_agents.swap_remove(&agent)
-            && let Some(NodeLink { leaving_agent_count: Some(count), .. }) =
-                self.nodes.get_mut(&link)
-        {
-            *count -= 1;
-            if *count == 0 {
-                context.io.send(link, SessionFrame::Left);
-            }
-        }
+        self.due_agents.extend(std::mem::take(&mut node.probing_agents));
     }
 }

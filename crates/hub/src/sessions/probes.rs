@@ -38,14 +38,13 @@ impl Sessions {
         key: CloneKey,
     ) -> Option<bool> {
         let agent = pending.login.agent;
-        let Some(session) = self.sessions.get(&agent).filter(|session| {
+        let Some(session) = self.get_session(agent).copied().filter(|session| {
             session.attachment.process_id != pending.process_id
                 && session.tip == entry.key_state.tip
-                && session.state != SessionState::Suspended
         }) else {
             return Some(false);
         };
-        if session.state == SessionState::Attaching {
+        if matches!(session.state, SessionState::Attaching | SessionState::Resuming) {
             return None;
         }
         let links = [session.link, pending.link];
@@ -57,7 +56,6 @@ impl Sessions {
         for link in links {
             self.require_probe_reply(link, probe.number, agent)?;
         }
-        let session = &self.sessions[&agent];
         let clone = (agent, session.attachment.epoch, key);
         self.outgoing.clones.push(session.link, clone);
         if key == CloneKey::Revoked {
@@ -98,10 +96,10 @@ impl Sessions {
                     .is_some_and(|link| *link >= pending.link)
             }
             // The process may since have attached at another primary. The login's obsolete version
-            // would become the final one, which admits a restored node.
+            // could become that of a new entry, which admits a restored node.
             Intent::Attach { state, .. } => {
                 state.attached_epoch < Some(last.epoch)
-                    && !self.sessions.contains_key(&pending.login.agent)
+                    && self.get_session(pending.login.agent).is_none()
             }
             Intent::Inquire | Intent::TakeOver | Intent::PrepareMove | Intent::Enroll { .. } => {
                 false

@@ -5,18 +5,24 @@ use zoweave_protocol::wire::session::{Confirmation, Login, LoginReply, Verdict};
 use zoweave_protocol::wire::{EarlyFrame, SessionFrame};
 use zoweave_protocol::{AgentId, HubId, StateVersion};
 use zoweave_runtime::LinkId;
+use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::Sessions;
 use super::intake::PendingLogin;
 use crate::Context;
 use crate::views::{BatchIndex, Views};
 
+pub(super) const CONFIRMATION: Job = Job("confirmed batches");
+
 /// What waits for a batch of reports.
 pub(super) enum BatchWaiter {
     Confirmation { link: LinkId, versions: Vec<(AgentId, StateVersion)> },
     Entry(AgentId),
     Attach(AgentId),
+    Resume { agent: AgentId, link: LinkId, number: u64 },
     Verdict { link: LinkId, reply: Box<LoginReply> },
+    Leave(LinkId),
+    Stop,
 }
 
 impl Sessions {
@@ -33,7 +39,7 @@ impl Sessions {
         for mut report in reports {
             let (agent, version) = (report.agent, report.entry.version);
             if (report.is_complete || views.get_entry_summary(home, agent).is_some())
-                && self.record_version(link, agent, version)
+                && self.get_attached_link(agent) == Some(link)
             {
                 versions.push((agent, version));
                 self.deliveries.add_deliveries(agent, std::mem::take(&mut report.entry.deliveries));
@@ -113,23 +119,21 @@ impl Sessions {
         if let Some(batch) = views.require_confirmed_read(context.io.now.monotonic, key, true) {
             let group = &mut self.groups[&home];
             group.unconfirmed_attaches.insert(agent, (batch, None));
-            let index = group.batch_waiters.partition_point(|(awaited, _)| *awaited <= batch);
-            group.batch_waiters.insert(index, (batch, BatchWaiter::Attach(agent)));
+            group.add_waiter(batch, BatchWaiter::Attach(agent));
         }
     }
 
-    pub(super) fn handle_confirmed_batch(
+    pub(super) fn release_batch_waiters(
         &mut self,
         context: &mut Context,
+        views: &Views,
         home: HubId,
-        batch: BatchIndex,
     ) {
-        while let Some((_, waiter)) = self
-            .groups
-            .entry(home)
-            .or_default()
-            .batch_waiters
-            .pop_front_if(|(awaited, _)| *awaited <= batch)
+        let Some(batch) = self.groups[&home].confirmed_batch else { return };
+        while let Some((_, waiter)) =
+            self.groups[&home].batch_waiters.pop_front_if(|(awaited, _)| {
+                *awaited <= batch && context.io.budget.try_charge(CONFIRMATION, Cost::of_rows(1))
+            })
         {
             match waiter {
                 BatchWaiter::Confirmation { link, versions } => context
@@ -143,6 +147,11 @@ impl Sessions {
                     }
                 }
                 BatchWaiter::Verdict { link, reply } => self.outgoing.replies.push(link, *reply),
+                BatchWaiter::Resume { agent, link, number } => {
+                    self.complete_resume(context, views, agent, (link, number))
+                }
+                BatchWaiter::Leave(link) => context.io.send(link, SessionFrame::Left),
+                BatchWaiter::Stop => {}
                 BatchWaiter::Entry(agent) => {
                     let entries = &mut self.groups[&home].unconfirmed_entries;
                     if entries.get(&agent) <= Some(&batch) {

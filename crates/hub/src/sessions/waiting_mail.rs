@@ -1,11 +1,12 @@
-//! Tells the nodes that outlived the group's previous primary which of their agents have mail, so
-//! that those log in first. The others [can take minutes](super::idle_logins).
+//! Tells a node which of its detached agents have mail, so that those attach first. The others
+//! [can take long](super::idle_logins).
 
 use std::collections::BTreeSet;
 
-use zoweave_protocol::collections::{HashMap, HashSet};
+use zoweave_protocol::collections::{Cache, HashMap, HashSet};
 use zoweave_protocol::{AgentId, Attachment, HubId, ProcessId};
 use zoweave_runtime::LinkId;
+use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::Sessions;
 use crate::Context;
@@ -14,26 +15,59 @@ use crate::witness::Witness;
 /// A recovering hub queues mail for any identifier. This many agents take about 4 MiB.
 const MAX_PROVISIONAL_AGENT_COUNT: usize = 65_536;
 
-#[derive(Default)]
+/// An entry matters until the successor has attached all agents, and takes about 100 bytes.
+const SUCCESSOR_CAPACITY: usize = 16_384;
+/// A node can restart again before it has attached all agents.
+const MAX_RESTART_COUNT: usize = 8;
+const ANNOUNCING: Job = Job("mail announcements");
+
 pub(super) struct WaitingMail {
     /// The links of each node process, by group. The latest gets its announcements.
     links: HashMap<(HubId, ProcessId), BTreeSet<LinkId>>,
-    /// The agents with mail, by the process that has yet to join.
+    /// The agents with mail, by the process that has yet to join or to be succeeded.
     agents: HashMap<(HubId, ProcessId), HashSet<AgentId>>,
+    /// The keys of `agents` for which there may be a link now.
+    released_processes: HashSet<(HubId, ProcessId)>,
+    /// For a process without a link, the one that has last attached one of its agents.
+    successors: Cache<(HubId, ProcessId), ProcessId>,
     /// For each agent with mail on which the hub has not caught up, the process that was told.
     pub provisional_processes: HashMap<AgentId, Option<ProcessId>>,
 }
 
+impl Default for WaitingMail {
+    fn default() -> Self {
+        let (links, agents, released_processes, provisional_processes) = Default::default();
+        let successors = Cache::new(SUCCESSOR_CAPACITY);
+        Self { links, agents, released_processes, successors, provisional_processes }
+    }
+}
+
 impl WaitingMail {
-    /// Returns the agents to announce on `link`.
-    pub fn add_link(
-        &mut self,
-        home: HubId,
-        process_id: ProcessId,
-        link: LinkId,
-    ) -> HashSet<AgentId> {
+    pub fn add_link(&mut self, home: HubId, process_id: ProcessId, link: LinkId) {
         self.links.entry((home, process_id)).or_default().insert(link);
-        self.agents.swap_remove(&(home, process_id)).unwrap_or_default()
+        self.released_processes.insert((home, process_id));
+    }
+
+    /// Call this when `successor` attaches an agent of `process_id`, under the same invitation.
+    pub fn record_successor(&mut self, home: HubId, process_id: ProcessId, successor: ProcessId) {
+        let process = (home, process_id);
+        if !self.links.contains_key(&process) && self.successors.get(&process) != Some(&successor) {
+            self.successors.insert(process, successor);
+            self.released_processes.insert(process);
+        }
+    }
+
+    /// Returns the process that now has the agents of `process_id`, as far as the hub knows.
+    fn find_successor(&mut self, home: HubId, mut process_id: ProcessId) -> ProcessId {
+        for _ in 0..MAX_RESTART_COUNT {
+            match self.successors.get(&(home, process_id)) {
+                Some(&successor) if !self.links.contains_key(&(home, process_id)) => {
+                    process_id = successor
+                }
+                _ => break,
+            }
+        }
+        process_id
     }
 
     /// Call this when `agent` attaches, with the process of its previous attachment.
@@ -89,14 +123,37 @@ impl Sessions {
         {
             processes.insert(agent, attachment.map(|attachment| attachment.process_id));
         }
-        let Some(attachment) = attachment.filter(|_| !self.sessions.contains_key(&agent)) else {
+        let Some(attachment) = attachment.filter(|_| self.get_session(agent).is_none()) else {
             return;
         };
-        let process = (home, attachment.process_id);
-        if let Some(link) = self.waiting_mail.get_link(home, attachment.process_id) {
-            self.outgoing.waiting_mail.push(link, agent);
-        } else {
-            self.waiting_mail.agents.entry(process).or_default().insert(agent);
+        self.route_announcement(home, attachment.process_id, agent);
+    }
+
+    pub(super) fn send_released_announcements(&mut self, context: &mut Context) {
+        while let Some(&process @ (home, process_id)) = self.waiting_mail.released_processes.last()
+            && context.io.budget.try_charge(ANNOUNCING, Cost::of_rows(1))
+        {
+            let mail = &mut self.waiting_mail;
+            let is_own = mail.find_successor(home, process_id) == process_id;
+            let agents = (mail.agents.get_mut(&process))
+                .filter(|_| !is_own || mail.links.contains_key(&process));
+            match agents.and_then(|agents| agents.last().copied()) {
+                Some(agent) => {
+                    mail.remove_agent(home, process_id, agent);
+                    self.route_announcement(home, process_id, agent);
+                }
+                None => _ = mail.released_processes.pop(),
+            }
+        }
+    }
+
+    fn route_announcement(&mut self, home: HubId, process_id: ProcessId, agent: AgentId) {
+        let process_id = self.waiting_mail.find_successor(home, process_id);
+        match self.waiting_mail.get_link(home, process_id) {
+            Some(link) => self.outgoing.waiting_mail.push(link, agent),
+            None => {
+                _ = self.waiting_mail.agents.entry((home, process_id)).or_default().insert(agent)
+            }
         }
     }
 }

@@ -1,5 +1,5 @@
 //! Detects that a majority of a group was restored, which can erase an attach at every member that
-//! stored it. A final version from before such a loss no longer shows that a node is current.
+//! stored it. An attachment from before such a loss may not be the latest.
 //!
 //! A restore command leaves a mark at each hub. A rollback in place leaves none, but the nodes that kept
 //! running return rollback counters that no member has any more.

@@ -202,6 +202,15 @@ impl Views {
         self.members.get_mut(&home)?.schedule_batch(now)
     }
 
+    /// Returns the batch that confirms all reports so far, unless they are confirmed. It is due at once.
+    pub fn flush_reports(&mut self, now: Instant, home: HubId) -> Option<BatchIndex> {
+        let member = self.members.get_mut(&home)?;
+        match member.has_scheduled_batch() {
+            true => member.schedule_batch(now),
+            false => member.get_last_unconfirmed_batch(),
+        }
+    }
+
     /// The group may have lost the successor of any attachment from a view below the result.
     pub fn get_min_trusted_number(&self, home: HubId) -> u64 {
         self.members.get(&home).map_or(0, |member| member.losses.min_trusted_number)

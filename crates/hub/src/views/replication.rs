@@ -213,6 +213,10 @@ impl Member {
         Some(primary.next_batch)
     }
 
+    pub fn has_scheduled_batch(&self) -> bool {
+        self.primary.as_ref().is_some_and(|primary| primary.batch_deadline.is_some())
+    }
+
     pub fn get_last_unconfirmed_batch(&self) -> Option<BatchIndex> {
         Some(self.primary.as_ref()?.unconfirmed_batches.back()?.batch)
     }

@@ -52,10 +52,10 @@ pub use self::replica::{
 pub use self::submissions::LogSubmission;
 use crate::{Context, Event};
 
-/// How long a graceful stop waits for the detach rounds.
+/// How long a graceful stop waits for the open rounds.
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 /// A stopping hub keeps cosigning until its groups have been silent for this long, so that hubs
-/// that stop together complete each other's detach rounds.
+/// that stop together complete each other's rounds and batches.
 const STOP_IDLE_TIMEOUT: Duration = Duration::from_millis(100);
 
 pub struct Witness {

@@ -252,6 +252,14 @@ impl Witness {
             .is_some_and(|member| member.replica.needs_owner_proof(entry.login_marker))
     }
 
+    /// Whether lookups for the agent of `entry` can get a notice without another login.
+    pub fn can_serve_notice(&self, context: &Context, home: HubId, entry: &AgentEntry) -> bool {
+        match home == context.hub_id {
+            true => self.members[0].replica.is_valid_login_marker(entry.login_marker),
+            false => self.get_notice(context, home, entry.key_state.agent).is_some(),
+        }
+    }
+
     /// Returns the highest `settled_version` that `home` is known to have signed.
     pub fn get_home_settled_version(&self, home: HubId) -> u32 {
         let counters =

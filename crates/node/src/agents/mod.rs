@@ -31,7 +31,7 @@ use crate::keyring::writer::WriteOwner;
 use crate::links::Links;
 use crate::{Context, Event, Reply, read_log};
 
-/// With the detach round, a graceful stop stays within the driver's timeout.
+/// With the wait for `Left`, a graceful stop stays within the driver's timeout.
 const RESEALING_STOP_TIMEOUT: Duration = Duration::from_secs(7);
 
 #[derive(Default)]

@@ -13,6 +13,8 @@ use crate::links::Links;
 pub struct Agent<'a> {
     pub controller: &'a Controller,
     pub session: &'a Session,
+    /// See [`Sessions::has_lost_link`](super::sessions::Sessions::has_lost_link).
+    pub(super) has_lost_link: bool,
 }
 
 /// What an attached agent needs in order to send.
@@ -59,7 +61,7 @@ impl<'a> Agent<'a> {
     }
 
     pub fn is_attached(self) -> bool {
-        self.session.attachment().is_some()
+        self.session.attachment().is_some() && !self.has_lost_link
     }
 
     /// Whether the agent is replacing the copies that its rotation revoked, or is about to.
@@ -69,7 +71,7 @@ impl<'a> Agent<'a> {
     }
 
     pub fn get_attached(self) -> Option<Attached<'a>> {
-        let attachment = self.session.attachment()?;
+        let attachment = self.session.attachment().filter(|_| !self.has_lost_link)?;
         Some(Attached {
             link: attachment.link,
             hub: self.hub(),

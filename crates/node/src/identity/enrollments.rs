@@ -64,19 +64,22 @@ impl Enrollments {
 }
 
 impl Identity {
-    /// Returns the enrollments that accompany `logins`, and those that are due to probe a home hub or to renew a notice.
+    /// Returns the enrollments that accompany `logins` and `resumes`, and those that are due to probe a home hub or to renew a notice.
     pub(super) fn draft_enrollments(
         &mut self,
         context: &Context,
         links: &Links,
         logins: &[LoginDraft],
+        resumes: &[(AgentId, LinkId)],
     ) -> Vec<LoginDraft> {
         let lacks_notice = |&id: &AgentId| {
             !self.keys[id].is_tip_acknowledged() || self.sessions[id].is_awaiting_notice()
         };
         let attaches = logins.iter().filter(|login| login.is_attach());
-        let (mut agents, noticed_agents): (Vec<_>, _) =
-            attaches.map(|login| login.id).partition(lacks_notice);
+        let (mut agents, noticed_agents): (Vec<_>, _) = attaches
+            .map(|login| login.id)
+            .chain(resumes.iter().map(|(id, _)| *id))
+            .partition(lacks_notice);
         let now = context.io.now.monotonic;
         self.queue_renewals(links, noticed_agents, now);
         for (&home, hub) in &mut self.enrollments.home_hubs {

@@ -29,12 +29,13 @@ use zoweave_protocol::send_identity::SendIdentity;
 use zoweave_protocol::session_log::{LoggedClaim, SessionEntry};
 use zoweave_protocol::wire::session::Confirmation;
 use zoweave_protocol::{AgentId, DecryptionKey, Instant, KeyEvent, StateVersion, Timestamp};
+use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::{LinkId, Store, Timers};
 
 pub use self::agent::{Agent, Attached};
 use self::cosigners::Cosigners;
 use self::enrollments::Enrollments;
-use self::keys::{Keys, Phase, RecoveryCause, RotationRequest};
+use self::keys::{Controller, Keys, Phase, RecoveryCause, RotationRequest};
 use self::move_preparations::MovePreparations;
 pub(crate) use self::owner_proofs::{MAX_LOST_ROTATION_COUNT, raise_rotation_bound};
 use self::sessions::Sessions;
@@ -90,12 +91,16 @@ impl Identity {
     }
 
     pub fn get_agent(&self, id: AgentId) -> Option<Agent<'_>> {
-        Some(Agent { controller: self.keys.get(id)?, session: &self.sessions[id] })
+        Some(self.build_agent(self.keys.get(id)?))
     }
 
     pub fn list_agents(&self) -> impl Iterator<Item = Agent<'_>> {
-        (self.keys.iter())
-            .map(|controller| Agent { controller, session: &self.sessions[controller.id()] })
+        self.keys.iter().map(|controller| self.build_agent(controller))
+    }
+
+    fn build_agent<'a>(&'a self, controller: &'a Controller) -> Agent<'a> {
+        let session = &self.sessions[controller.id()];
+        Agent { controller, session, has_lost_link: self.sessions.has_lost_link(session) }
     }
 
     /// Returns `None` unless the agent may claim, acknowledge and transmit.
@@ -309,13 +314,11 @@ impl Identity {
 
     pub(crate) fn handle_event(&mut self, context: &mut Context, links: &mut Links, event: &Event) {
         match *event {
-            Event::LinkUp { slot, is_hub_restarted } => {
-                self.sessions.handle_link_up(links, slot, is_hub_restarted)
-            }
-            Event::ExtraLinkUp { slot } => self.sessions.move_agents(context, links, slot),
+            Event::LinkUp { slot, .. } => self.sessions.handle_link_up(links, slot),
+            Event::ExtraLinkUp { slot } => self.sessions.move_agents(links, slot),
             Event::LinkDown { slot, link, .. } => {
                 self.move_preparations.handle_link_down(link, context.io.now.monotonic);
-                self.sessions.detach_slot(context, links, &self.keys, slot)
+                self.sessions.detach_slot(links, slot, link)
             }
             Event::KeyringWritten { owner: WriteOwner::Agent(agent), ref result } => match result {
                 Ok(()) => self.sessions.schedule(agent),
@@ -333,8 +336,12 @@ impl Identity {
     }
 
     pub(crate) fn flush(&mut self, context: &mut Context, links: &mut Links) {
-        self.sessions.flush(context);
-        while let Some(timer) = self.timers.pop_due(context.io.now.monotonic) {
+        self.sessions.flush(context, links, &self.keys);
+        let now = context.io.now.monotonic;
+        while self.timers.next().is_some_and(|time| time <= now)
+            && context.io.budget.try_charge(Job("rotation timeouts"), Cost::of_rows(1))
+            && let Some(timer) = self.timers.pop_due(now)
+        {
             self.handle_timer(context, timer);
         }
         let version = context.federation.version();

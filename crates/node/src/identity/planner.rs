@@ -7,6 +7,7 @@ use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::wire::session::Intent;
 use zoweave_protocol::{AgentId, Instant};
+use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::keys::{Phase, RecoveryCause, RotationDraft, RotationRequest, SigningPermit};
@@ -22,12 +23,13 @@ const DEPARTURE_VERDICT_TIMEOUT: Duration = Duration::from_secs(30);
 #[allow(clippy::large_enum_variant, reason = "an action is moved into its batch at once")]
 enum Action {
     LogIn(LoginDraft),
+    Resume(LinkId),
     Rotate(RotationDraft, SigningPermit),
 }
 
 impl Identity {
     pub(super) fn run_scheduled_agents(&mut self, context: &mut Context, links: &mut Links) {
-        let (mut logins, mut rotations) = (Vec::new(), Vec::new());
+        let (mut logins, mut resumes, mut rotations) = (Vec::new(), Vec::new(), Vec::new());
         let mut acting_agents = HashSet::default();
         while self.sessions.has_scheduled_agents()
             && context.io.budget.try_charge(PLANNING, Cost::of_rows(1))
@@ -39,6 +41,11 @@ impl Identity {
             match self.plan_action(context, links, id) {
                 Some(Action::LogIn(draft)) => logins.push(draft),
                 Some(Action::Rotate(draft, permit)) => rotations.push((draft, permit)),
+                Some(Action::Resume(link)) => {
+                    resumes.push((id, link));
+                    acting_agents.insert(id);
+                    continue;
+                }
                 None => continue,
             }
             // A rotation takes five signatures, but a batch is signed on all cores.
@@ -57,11 +64,12 @@ impl Identity {
             }
             logins.extend(self.sessions.draft_attach(links, &self.keys[id]));
         }
-        logins.extend(self.draft_enrollments(context, links, &logins));
+        logins.extend(self.draft_enrollments(context, links, &logins, &resumes));
         for login in &mut logins {
             login.owner_key = self.derive_owner_key(&context.io.store, login.id);
             login.owner_proof = self.find_presigned_owner_proof(&context.io.store, links, login.id);
         }
+        self.sessions.send_resumes(context, &self.keys, &resumes);
         self.sessions.send_logins(context, &self.keys, logins);
     }
 
@@ -118,11 +126,14 @@ impl Identity {
             _ if controller.departure().is_some() => self.plan_departure(context, links, id),
             Phase::Retired => None,
             Phase::Recovering(_) => self.plan_recovery(context, links, id),
-            Phase::Active if must_defer_change => self.plan_attach(links, id),
+            Phase::Active if must_defer_change => self.plan_attach(context, links, id),
             Phase::Active if controller.has_pending_rotation() => {
                 self.plan_rotation(context, links, id)
             }
-            Phase::Active => self.plan_attach(links, id),
+            Phase::Active => {
+                self.sessions.defer_idle_login(context, controller, home);
+                self.plan_attach(context, links, id)
+            }
         }
     }
 
@@ -180,7 +191,11 @@ impl Identity {
         }
     }
 
-    fn plan_attach(&self, links: &Links, id: AgentId) -> Option<Action> {
+    fn plan_attach(&self, context: &Context, links: &Links, id: AgentId) -> Option<Action> {
+        let link = self.sessions.find_login_link(links, id)?.link;
+        if self.sessions.can_resume(context, &self.keys[id]) {
+            return Some(Action::Resume(link));
+        }
         self.sessions.draft_attach(links, &self.keys[id]).map(Action::LogIn)
     }
 
@@ -204,20 +219,20 @@ impl Identity {
             if awaits_home_hub
                 || !controller.has_urgent_rotation() && !self.sessions.poll_rotation_grant(id, home)
             {
-                return self.plan_attach(links, id);
+                return self.plan_attach(context, links, id);
             }
         } else if !is_bypassing_hub {
             if !awaits_home_hub {
                 self.sessions.request_login_for_rotation(id, home);
             }
-            return self.plan_attach(links, id);
+            return self.plan_attach(context, links, id);
         } else if mutation::is_removed(Rule::DetachedRotationIsRecovery) {
             // The wait for a permit would mask this removal.
             controller
                 .grant_permit(SigningPermit::new(controller.witness_group(), controller.tip()));
         } else if !controller.has_permit() {
             self.cosigners.submit_tip(context, controller);
-            return self.plan_attach(links, id);
+            return self.plan_attach(context, links, id);
         } else if !self.sessions[id].is_detached_by_rotation() {
             controller.begin_recovery(RecoveryCause::DetachedRotation);
             draft = self.keys.draft_rotation(id)?;
@@ -287,7 +302,7 @@ impl Identity {
         if self.keys[id].enter_needs_secret(context) || self.keys[id].must_recover() {
             self.sessions.delay_login(context, id, LOGIN_RETRY_DELAY);
         }
-        self.plan_attach(links, id)
+        self.plan_attach(context, links, id)
     }
 
     /// Completes a move or a retirement at the old group. The agent logs in at its new hub only after:
@@ -312,7 +327,7 @@ impl Identity {
             if is_removed || controller.bypass_time().is_some() || !controller.can_attach() {
                 self.limit_departure_wait(id, context.io.now.monotonic);
             }
-            return self.plan_attach(links, id);
+            return self.plan_attach(context, links, id);
         }
         self.timers.cancel(&Timer::DepartureVerdict(id));
         if is_stored {

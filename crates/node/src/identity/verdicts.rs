@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use zoweave_protocol::wire::SessionFrame;
-use zoweave_protocol::wire::session::{CloneKey, LoginReply, Predecessor, Verdict};
-use zoweave_protocol::{AgentId, KeyEvent, NoticeError, RotationReason, key_log};
+use zoweave_protocol::wire::session::{CloneKey, LoginReply, Verdict};
+use zoweave_protocol::{AgentId, KeyEvent, NoticeError, RotationReason, StateVersion, key_log};
 use zoweave_runtime::LinkId;
 
 use super::Identity;
@@ -41,6 +41,11 @@ impl Identity {
                     if sessions.has_epoch(id, link, epoch) {
                         sessions.detach_and_defer(context, &self.keys[id]);
                     }
+                }
+            }
+            SessionFrame::DetachedAll => {
+                if let Some(slot) = links.get_slot(link) {
+                    sessions.detach_slot(links, slot, link);
                 }
             }
             SessionFrame::Probe { number } => {
@@ -106,29 +111,36 @@ impl Identity {
         match verdict {
             // The next login gets `StaleState`.
             Verdict::Attached { logged_version: Some(version), .. }
+            | Verdict::Resumed { logged_version: version }
                 if self.sessions[id].is_foreign_version(version) =>
             {
                 self.sessions.discard_unconfirmed_versions(&mut context.io.store, id)
             }
-            Verdict::Attached { epoch, notice, predecessor, logged_version }
+            Verdict::Resumed { logged_version } => {
+                if let Some(attachment) =
+                    self.sessions.take_resumed_attachment(controller, login.link)
+                {
+                    self.attach_agent(context, attachment, Some(logged_version), false);
+                }
+            }
+            Verdict::Attached { epoch, notice, follows_other_process, logged_version }
                 if controller.can_attach_with(&notice) =>
             {
                 match Attachment::verify(context, login.link, epoch, notice) {
                     Ok(attachment) => {
-                        controller.handle_attach(context, &attachment.notice);
                         unmark_restored_log(&mut context.io.store, id);
-                        self.sessions.attach(context, controller, attachment, logged_version);
                         if self.keys[id].witness_group() == self.keys.secrets.default_hub() {
                             mark_restore_checked(&mut context.io.store);
                         }
                         // No output waits for the deletion of the restore marks. If a crash undid it,
                         // a restore of the group would cause another recovery.
                         context.io.request_sync();
-                        let predecessor = self.sessions.take_predecessor(id, predecessor);
-                        if predecessor != Predecessor::Same {
-                            context.emit(Event::AttachmentReplaced { agent: id });
-                        }
-                        context.emit(Event::AgentAttached { agent: id });
+                        self.attach_agent(
+                            context,
+                            attachment,
+                            logged_version,
+                            follows_other_process,
+                        );
                         has_progress = true;
                     }
                     Err(NoticeError::UnknownFederationVersion { .. }) => {
@@ -165,7 +177,7 @@ impl Identity {
             Verdict::NeedOwnerProof if !is_departing => {
                 return self.handle_owner_proof_request(context, id);
             }
-            Verdict::Retry => {}
+            Verdict::Retry | Verdict::NeedLogin => {}
             Verdict::Duplicitous(evidence) => {
                 has_progress = controller.handle_evidence(context, *evidence)
             }
@@ -217,6 +229,22 @@ impl Identity {
             | Verdict::Available => has_progress = false,
         }
         (!has_progress).then_some(LOGIN_RETRY_DELAY)
+    }
+
+    fn attach_agent(
+        &mut self,
+        context: &mut Context,
+        attachment: Attachment,
+        logged_version: Option<StateVersion>,
+        follows_other_process: bool,
+    ) {
+        let id = attachment.notice.agent;
+        self.keys[id].handle_attach(context, &attachment.notice);
+        self.sessions.attach(context, &self.keys[id], attachment, logged_version);
+        if self.sessions.take_process_change(id, follows_other_process) {
+            context.emit(Event::AttachmentReplaced { agent: id });
+        }
+        context.emit(Event::AgentAttached { agent: id });
     }
 
     /// Another process has attached, perhaps with a later key than the stored one.

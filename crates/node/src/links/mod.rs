@@ -134,6 +134,10 @@ impl Links {
         Some(self.get_slot_hub(self.connections.get(&link)?.slot))
     }
 
+    pub(crate) fn get_slot(&self, link: LinkId) -> Option<SlotId> {
+        Some(self.connections.get(&link)?.slot)
+    }
+
     /// Returns why the latest link for the group of `home` closed, unless one has joined since.
     pub fn get_last_error(&self, home: HubId) -> Option<&str> {
         self.groups.get(&home)?.last_error.as_deref()

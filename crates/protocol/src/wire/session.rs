@@ -55,12 +55,12 @@ pub enum SessionFrame {
     },
     /// Hub to node: one process logged in as these agents while another was attached.
     ClonesDetected(Vec<(AgentId, Epoch, CloneKey)>),
-    /// Hub to node: mail waits for these agents, which the process had attached before. The node
-    /// logs them in first.
+    /// Hub to node: mail waits for these agents, which the process or its predecessor had attached.
+    /// The node attaches them first.
     MailWaiting(Vec<AgentId>),
     /// Node to hub: detach every agent on this link.
     Leave,
-    /// Hub to node: the group stores the final versions.
+    /// Hub to node: a majority stores the reports that preceded `Leave`.
     Left,
     /// Node to hub: lists the agents that a rotation secret registered, in identifier order.
     ListRegistrations {
@@ -100,6 +100,10 @@ pub enum SessionFrame {
     },
     /// Hub to node: the rollback counters that have changed. The node returns all after each join.
     Counters(Vec<(HubId, super::view::RollbackCounter)>),
+    /// Node to hub: continue these epochs on this link. `LoginReplies` answers each entry.
+    Resume(Vec<Resume>),
+    /// Hub to node: the hub has dropped all sessions of this link, and may not answer its logins.
+    DetachedAll,
 }
 
 /// The key that a node process draws at its start. It is never stored.
@@ -145,6 +149,7 @@ fn derive_process_id(process_key: PublicKey) -> ProcessId {
 pub enum LoginPurpose {
     RoutineRotations,
     IdleAgents,
+    IdleResumes,
 }
 
 /// When the node needs [`SessionFrame::ConfirmVersions`] for a report.
@@ -167,6 +172,16 @@ pub struct Login {
     /// Consecutive events that the hub may lack.
     pub events: Vec<KeyEvent>,
     pub proof: KeyProof,
+}
+
+/// A login for the epoch `state.attached_epoch`. The link's [`ProcessProof`] replaces the key proof.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Resume {
+    /// From the same sequence as [`Login::number`].
+    pub number: u64,
+    pub agent: AgentId,
+    pub tip: Tip,
+    pub state: NodeState,
 }
 
 impl Login {
@@ -218,17 +233,6 @@ pub struct NodeState {
     pub has_attached: bool,
 }
 
-/// The process that had the agent before an attach.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Predecessor {
-    /// None, or the attaching process itself.
-    Same,
-    /// Another process, all of whose reports the hub has compared.
-    Compared,
-    /// Another process, whose last unconfirmed reports a view change may have lost.
-    Uncompared,
-}
-
 /// Shows that the sender holds `signing_key`. It is valid on one link only.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyProof {
@@ -267,7 +271,8 @@ pub enum Verdict {
     Attached {
         epoch: Epoch,
         notice: Notice,
-        predecessor: Predecessor,
+        /// Whether the previous epoch was another process's.
+        follows_other_process: bool,
         /// The version of the agent's entry. Without one, the next report must be complete.
         logged_version: Option<StateVersion>,
     },
@@ -290,7 +295,7 @@ pub enum Verdict {
     },
     /// The node's fence or state version is lower than one that the hub has seen.
     StaleState,
-    /// The agent has neither an entry nor a final version, so a restore cannot be ruled out.
+    /// The group has lost the agent's entry, so a restore cannot be ruled out.
     Unconfirmed,
     Duplicitous(Box<Evidence>),
     /// The node repeats the login with its events from this sequence number on.
@@ -308,11 +313,17 @@ pub enum Verdict {
     /// notice.
     AwaitingNotice {
         epoch: Epoch,
-        predecessor: Predecessor,
+        follows_other_process: bool,
     },
     /// The group was restored, so the tip's signing key may be revoked. The node repeats the login
     /// with an `owner_proof`.
     NeedOwnerProof,
+    /// Answers a [`Resume`]: the epoch continues, under the notice that the node has.
+    Resumed {
+        logged_version: StateVersion,
+    },
+    /// Answers a [`Resume`] whose epoch cannot continue. A login gets the reason.
+    NeedLogin,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -115,7 +115,6 @@ fn is_counterexample(rule: Rule, seed: u64, violation: &Violation) -> bool {
                 Rule::SameProcessAttaches
                     | Rule::ActingPrimaryIsCertified
                     | Rule::EntryPrecedesAttachRound
-                    | Rule::FirstVersionIsPresentedVersion
             )
         }
         _ => true,

@@ -263,11 +263,10 @@ fn retry_that_outlives_its_first_message_is_logged_before_its_answer() {
 }
 
 #[test]
-fn final_version_of_an_earlier_epoch_admits_no_restored_node() {
+fn attachment_without_an_entry_admits_no_restored_node() {
     assert_counterexample(Rule::RoundWritesRecordAtAttach, |script| {
         script.restart_host(NODE, StopKind::Graceful);
         let backup = script.take_stale_backup();
-        // A hub that saw the link close would store the final version.
         script.simulation.stop_host(NODE, StopKind::PowerLoss);
         script.simulation.restore_disk(NODE, &backup);
         lose_session_log(script);
@@ -375,14 +374,4 @@ fn lose_session_log(script: &mut Script) {
 #[test]
 fn loss_of_the_session_log_alone_causes_no_recovery() {
     assert_counterexample(Rule::SameProcessAttaches, lose_session_log);
-}
-
-#[test]
-fn node_crash_just_after_an_attach_causes_no_recovery() {
-    assert_counterexample(Rule::FirstVersionIsPresentedVersion, |script| {
-        script.restart_host(NODE, StopKind::Kill);
-        script.simulation.stop_host(NODE, StopKind::Kill);
-        script.run_until_idle();
-        lose_session_log(script);
-    });
 }

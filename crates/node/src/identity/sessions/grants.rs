@@ -1,4 +1,4 @@
-//! Holds routine rotations and the logins of idle agents until the serving hub grants them.
+//! Holds routine rotations and the logins and resumes of idle agents until the serving hub grants them.
 //!
 //! An agent is detached from the moment it signs until its hub answers. Rotations that arrive faster
 //! than the hub witnesses them therefore wait here, unsigned, while their agents keep messaging.
@@ -13,7 +13,7 @@ use zoweave_protocol::{AgentId, HubId};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::{Coalescer, Spacing};
 
-use super::Sessions;
+use super::{Priority, Sessions};
 use crate::Context;
 use crate::links::Links;
 
@@ -24,13 +24,34 @@ const UNGRANTED_ROTATION_SPACING: Spacing = Spacing::fixed(Duration::from_secs(1
 #[derive(Default)]
 pub(super) struct LoginQueue {
     rotating_agents: VecDeque<AgentId>,
-    /// The deferred agents. Some may have logged in since.
-    pub idle_agents: VecDeque<AgentId>,
     rotation_request: OpenRequest,
-    idle_request: OpenRequest,
+    idle_logins: IdleQueue,
+    idle_resumes: IdleQueue,
     /// More agents arrive while a request waits. The previous grant shows how many to expect.
     last_batch_length: usize,
     ungranted_rotations: Coalescer,
+}
+
+#[derive(Default)]
+struct IdleQueue {
+    /// The deferred agents. Some may have attached since.
+    agents: VecDeque<AgentId>,
+    request: OpenRequest,
+}
+
+impl LoginQueue {
+    pub fn add_idle_agent(&mut self, id: AgentId, is_resumable: bool) {
+        let queue = if is_resumable { &mut self.idle_resumes } else { &mut self.idle_logins };
+        queue.agents.push_back(id);
+    }
+
+    fn get_idle_queue(&mut self, purpose: LoginPurpose) -> Option<&mut IdleQueue> {
+        match purpose {
+            LoginPurpose::RoutineRotations => None,
+            LoginPurpose::IdleAgents => Some(&mut self.idle_logins),
+            LoginPurpose::IdleResumes => Some(&mut self.idle_resumes),
+        }
+    }
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -89,17 +110,16 @@ impl Sessions {
         let now = context.io.now.monotonic;
         for index in 0..self.login_queues.len() {
             let (&home, queue) = self.login_queues.get_index_mut(index).expect("index is in range");
-            links.set_extra_links_paused(home, !queue.idle_agents.is_empty());
+            let idle_count = queue.idle_logins.agents.len() + queue.idle_resumes.agents.len();
+            links.set_extra_links_paused(home, idle_count > 0);
             let Some(link) = links.get_first_link(home) else { continue };
-            if let login_count @ 1.. = queue.idle_agents.len()
-                && !queue.idle_request.is_open_on(link)
-            {
-                queue.idle_request.send_request(
-                    context,
-                    link,
-                    LoginPurpose::IdleAgents,
-                    login_count,
-                );
+            for purpose in [LoginPurpose::IdleAgents, LoginPurpose::IdleResumes] {
+                if let Some(IdleQueue { agents, request }) = queue.get_idle_queue(purpose)
+                    && !agents.is_empty()
+                    && !request.is_open_on(link)
+                {
+                    request.send_request(context, link, purpose, agents.len());
+                }
             }
             if queue.rotating_agents.is_empty() || queue.rotation_request.is_open_on(link) {
                 continue;
@@ -132,22 +152,21 @@ impl Sessions {
     ) {
         let Some(home) = links.get_hub(link).map(|hub| hub.home) else { return };
         let Some(queue) = self.login_queues.get_mut(&home) else { return };
-        if purpose == LoginPurpose::IdleAgents {
-            queue.idle_request.record_grant(link, max_count);
-            return self.release_idle_agents(home, max_count as usize);
+        if let Some(IdleQueue { agents, request }) = queue.get_idle_queue(purpose) {
+            request.record_grant(link, max_count);
+            let granted_agents =
+                Vec::from_iter(agents.drain(..agents.len().min(max_count as usize)));
+            if agents.is_empty() {
+                agents.shrink_to_fit();
+            }
+            return granted_agents
+                .into_iter()
+                .for_each(|id| self.end_deferral(id, Priority::Granted));
         }
         queue.rotation_request.record_grant(link, max_count);
         let now = context.io.now.monotonic;
         queue.ungranted_rotations.record_batch(UNGRANTED_ROTATION_SPACING, now, 1);
         self.release_rotations(home, max_count as usize);
-    }
-
-    pub(super) fn release_idle_agents(&mut self, home: HubId, mut remaining_count: usize) {
-        while remaining_count > 0 {
-            let agents = &mut self.login_queues.entry(home).or_default().idle_agents;
-            let Some(id) = agents.pop_front() else { return agents.shrink_to_fit() };
-            remaining_count -= usize::from(self.end_deferral(id));
-        }
     }
 
     fn release_rotations(&mut self, home: HubId, max_count: usize) {

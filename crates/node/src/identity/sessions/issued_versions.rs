@@ -54,6 +54,7 @@ impl Sessions {
     /// Returns to the last version that both histories share, so that the hub finds the agent stale.
     pub fn discard_unconfirmed_versions(&mut self, store: &mut Store, id: AgentId) {
         self.sessions[&id].issued_versions.versions.clear();
+        self.sessions[&id].is_resumable = false;
         self.write_version(store, id, self[id].get_common_version());
     }
 }

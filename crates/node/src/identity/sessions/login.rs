@@ -11,7 +11,7 @@ use zoweave_protocol::{AgentId, SigningKey, Tip, parallel};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::Spacing;
 
-use super::{Obstacle, SentLogin, Sessions, State, Timer};
+use super::{Obstacle, Priority, SentLogin, Sessions, State, Timer};
 use crate::identity::keys::{Controller, Keys};
 use crate::identity::owner_proofs::OwnerProofState;
 use crate::links::{JoinedLink, Links};
@@ -80,6 +80,10 @@ impl Sessions {
     }
 
     /// Returns `None` unless the agent is detached and has a link.
+    pub fn find_login_link(&self, links: &Links, id: AgentId) -> Option<JoinedLink> {
+        links.get_joined_link(self[id].slot.filter(|_| matches!(self[id].state, State::Detached))?)
+    }
+
     pub fn draft_login(
         &self,
         links: &Links,
@@ -88,8 +92,8 @@ impl Sessions {
         intent: Intent,
         key: SigningKey,
     ) -> Option<LoginDraft> {
-        let link = links.get_joined_link(self[id].slot?)?;
-        matches!(self[id].state, State::Detached).then_some(LoginDraft {
+        let link = self.find_login_link(links, id)?;
+        Some(LoginDraft {
             first_event: None,
             id,
             link,
@@ -126,9 +130,8 @@ impl Sessions {
                 .map(|first| keys[id].read_events(&context.io.store, first..=last, MAX_EVENT_COUNT))
                 .unwrap_or_default();
             if !is_enrollment {
-                let is_notice_retry = session.is_awaiting_notice();
-                session.state = State::LoggingIn(SentLogin { link, number, tip, is_notice_retry });
-                self.timers.set(Timer::Login(id), context.io.now.monotonic + LOGIN_TIMEOUT);
+                session.is_resumable = false;
+                self.await_verdict(context, id, link, (number, tip));
             }
             logins.push(link, Login { number, agent: id, tip, intent, events, proof });
         }
@@ -136,6 +139,20 @@ impl Sessions {
             split_into_batches(batch)
                 .for_each(|batch| context.io.send(link, SessionFrame::Login(batch)));
         }
+    }
+
+    pub(super) fn await_verdict(
+        &mut self,
+        context: &Context,
+        id: AgentId,
+        link: LinkId,
+        (number, tip): (u64, Tip),
+    ) {
+        let session = &mut self.sessions[&id];
+        let is_notice_retry = session.is_awaiting_notice();
+        session.state = State::LoggingIn(SentLogin { link, number, tip, is_notice_retry });
+        session.login_number = number;
+        self.timers.set(Timer::Login(id), context.io.now.monotonic + LOGIN_TIMEOUT);
     }
 
     /// Returns the login that `verdict` answers, unless a later one has replaced it.
@@ -152,13 +169,18 @@ impl Sessions {
         if (login.link, login.number) != (link, number) {
             return None;
         }
-        if !matches!(verdict, Verdict::NeedEvents { .. } | Verdict::NeedEntry) {
+        if !matches!(verdict, Verdict::NeedEvents { .. } | Verdict::NeedEntry | Verdict::NeedLogin)
+        {
             session.interrupt_epoch();
+        }
+        session.is_resumable &= matches!(verdict, Verdict::Resumed { .. });
+        if matches!(verdict, Verdict::NeedLogin) && session.priority == Priority::Granted {
+            session.priority = Priority::Idle;
         }
         session.obstacle = match *verdict {
             Verdict::Refused(refusal) => Some(Obstacle::Refused(refusal)),
-            Verdict::AwaitingNotice { epoch, predecessor } => {
-                session.unreported_predecessor = Some(session.merge_predecessor(predecessor));
+            Verdict::AwaitingNotice { epoch, follows_other_process } => {
+                *session.follows_other_process.get_or_insert(false) |= follows_other_process;
                 Some(Obstacle::MissingNotice { link, epoch })
             }
             _ => None,

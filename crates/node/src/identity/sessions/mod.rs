@@ -7,6 +7,7 @@ mod issued_versions;
 mod login;
 mod notices;
 mod reattachment;
+mod resumes;
 mod session;
 mod versions;
 
@@ -18,24 +19,28 @@ use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::session_log::{SessionEntry, SessionReport};
 use zoweave_protocol::wire::SessionFrame;
-use zoweave_protocol::wire::session::{Confirmation, Predecessor};
+use zoweave_protocol::wire::session::Confirmation;
 use zoweave_protocol::{AgentId, Epoch, HubId, Instant, StateVersion};
-use zoweave_runtime::scheduling::Coalescer;
+use zoweave_runtime::scheduling::{Coalescer, Cost, Job};
 use zoweave_runtime::{LinkId, Timers};
 
 use self::grants::{GrantState, LoginQueue};
 use self::imports::Import;
 pub use self::imports::MAIL_FENCES;
 pub use self::login::{LOGIN_RETRY_DELAY, LOGIN_TIMEOUT, LoginDraft};
+use self::reattachment::Sweeps;
 pub use self::session::{Attachment, SentLogin, Session};
-use self::session::{Obstacle, State};
+use self::session::{Obstacle, Priority, State};
 use super::keys::{Controller, Keys};
 use crate::links::Links;
 use crate::{Context, Event};
 
-/// Bounds a graceful stop's wait for the detach round. The hub has stored the final versions well
+const TIMEOUTS: Job = Job("login timeouts");
+/// Bounds a graceful stop's wait for the confirmation of its last reports. The hub has stored them well
 /// before, so a timeout loses them only if that hub is also restored.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+/// After a start, this many idle agents log in without a grant. They take about 50 ms of a hub's time.
+const UNGRANTED_LOGIN_COUNT: usize = 512;
 
 #[derive(Default)]
 pub struct Sessions {
@@ -44,6 +49,7 @@ pub struct Sessions {
     scheduled_agents: VecDeque<AgentId>,
     /// The detached agents for which work has arrived since the last flush.
     prioritized_agents: HashSet<AgentId>,
+    sweeps: Sweeps,
     /// By the home hub of the group.
     login_queues: HashMap<HubId, LoginQueue>,
     login_count: u64,
@@ -59,7 +65,8 @@ pub struct Sessions {
     confirmation: Confirmation,
     notice_checks: notices::NoticeChecks,
     timers: Timers<Timer>,
-    /// Set by a graceful stop: the links whose hub has yet to confirm the detach.
+    is_stopping: bool,
+    /// Set once a graceful stop has detached all agents: the links whose hub has yet to send `Left`.
     leaving_links: Option<HashSet<LinkId>>,
 }
 
@@ -80,6 +87,8 @@ impl Sessions {
             sessions
                 .add_agent(controller, versions.get(&controller.id()).copied().unwrap_or_default());
         }
+        let later_sessions = sessions.sessions.values_mut().skip(UNGRANTED_LOGIN_COUNT);
+        later_sessions.for_each(|session| session.priority = Priority::Idle);
         sessions.schedule_notice_refresh(context);
         sessions
     }
@@ -108,7 +117,7 @@ impl Sessions {
     }
 
     pub fn has_scheduled_agents(&self) -> bool {
-        self.leaving_links.is_none() && !self.scheduled_agents.is_empty()
+        !self.is_stopping && !self.scheduled_agents.is_empty()
     }
 
     pub fn pop_scheduled_agent(&mut self) -> Option<AgentId> {
@@ -135,9 +144,9 @@ impl Sessions {
         }
     }
 
-    /// Returns what preceded this process, given that the verdict of its attach names `latest`.
-    pub fn take_predecessor(&mut self, id: AgentId, latest: Predecessor) -> Predecessor {
-        self.sessions[&id].merge_predecessor(latest)
+    /// Returns whether another process has had the agent since this one's last attach.
+    pub fn take_process_change(&mut self, id: AgentId, follows_other_process: bool) -> bool {
+        self.sessions[&id].follows_other_process.take() == Some(true) || follows_other_process
     }
 
     /// Gives the agent a slot at the group of `home`.
@@ -145,7 +154,9 @@ impl Sessions {
         let session = &mut self.sessions[&id];
         if let Some(slot) = session.slot.take_if(|slot| links.get_slot_hub(*slot).home != home) {
             links.remove_agent(id, slot);
+            self.prioritize_attach(id);
         }
+        let session = &mut self.sessions[&id];
         if session.slot.is_none() {
             session.slot = links.assign_agent(id, home, context.config.agents_per_link.get());
         }
@@ -170,7 +181,8 @@ impl Sessions {
             session.version.epoch.move_count < attachment.epoch.move_count || is_new_mail_fence;
         session.attached_epoch = Some(attachment.epoch);
         (session.state, session.is_ended_by_rotation) = (State::Attached(attachment), false);
-        (session.last_notice, session.owner_proof_state) = (None, None);
+        (session.last_attachment, session.owner_proof_state) = (None, None);
+        (session.priority, session.is_resumable) = (Priority::Urgent, false);
         session.presigned_owner_proof = None;
         if may_be_behind || session.confirmed_version < session.awaited_version {
             self.request_confirmation(context, id, None, Confirmation::Immediate);
@@ -197,13 +209,17 @@ impl Sessions {
 
     /// Ends the agent's epoch, login or delay, and schedules it.
     pub fn detach(&mut self, context: &mut Context, id: AgentId) {
+        self.reset_state(context, id);
+        self.schedule(id);
+    }
+
+    fn reset_state(&mut self, context: &mut Context, id: AgentId) {
         if let State::Attached(attachment) = std::mem::take(&mut self.sessions[&id].state) {
-            self.sessions[&id].last_notice = Some(Box::new(attachment.notice));
+            self.sessions[&id].last_attachment = Some(Box::new(attachment));
             self.unsent_reports.swap_remove(&id);
             context.emit(Event::AgentDetached { agent: id });
         }
         self.timers.cancel(&Timer::Login(id));
-        self.schedule(id);
     }
 
     /// A rotation is a new attach, so it ends the epoch.
@@ -224,13 +240,11 @@ impl Sessions {
 
     pub fn begin_stop(&mut self, context: &mut Context, links: &mut Links) {
         self.report_versions(context);
-        for id in self.sessions.keys().copied().collect::<Vec<_>>() {
-            self.detach(context, id);
+        if !std::mem::replace(&mut self.is_stopping, true) {
+            links.stop_dialing();
+            self.detach_all_agents(links);
+            self.timers.set(Timer::Stop, context.io.now.monotonic + STOP_TIMEOUT);
         }
-        links.stop_dialing();
-        let leaving_links = self.leaving_links.insert(links.list_joined_links().collect());
-        leaving_links.iter().for_each(|&link| context.io.send(link, SessionFrame::Leave));
-        self.timers.set_if_earlier(Timer::Stop, context.io.now.monotonic + STOP_TIMEOUT);
     }
 
     pub fn finish_leaving(&mut self, link: LinkId) {
@@ -243,21 +257,32 @@ impl Sessions {
         self.leaving_links.as_ref().is_some_and(HashSet::is_empty)
     }
 
-    pub fn flush(&mut self, context: &mut Context) {
+    pub fn flush(&mut self, context: &mut Context, links: &Links, keys: &Keys) {
         self.report_versions(context);
-        self.schedule_prioritized_agents();
+        self.schedule_prioritized_agents(context, keys);
+        self.advance_sweeps(context, keys);
+        if self.is_stopping && self.sweeps.is_empty() && self.leaving_links.is_none() {
+            let leaving_links = self.leaving_links.insert(links.list_joined_links().collect());
+            leaving_links.iter().for_each(|&link| context.io.send(link, SessionFrame::Leave));
+        }
         self.refresh_after_clock_step(context);
-        while let Some(timer) = self.timers.pop_due(context.io.now.monotonic) {
+        let now = context.io.now.monotonic;
+        while self.timers.next().is_some_and(|time| time <= now)
+            && context.io.budget.try_charge(TIMEOUTS, Cost::of_rows(1))
+            && let Some(timer) = self.timers.pop_due(now)
+        {
             match timer {
                 Timer::Login(id) => self.detach(context, id),
-                Timer::RefreshNotices => self.refresh_notices(context),
+                Timer::RefreshNotices => self.begin_notice_check(context),
                 Timer::Stop => self.leaving_links = Some(HashSet::default()),
             }
         }
+        self.advance_notice_check(context);
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
-        if self.has_scheduled_agents() { Some(Instant::default()) } else { self.timers.next() }
+        let has_work = self.has_scheduled_agents() || !self.prioritized_agents.is_empty();
+        if has_work { Some(Instant::default()) } else { self.timers.next() }
     }
 }
 

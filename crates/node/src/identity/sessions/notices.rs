@@ -11,7 +11,7 @@ use zoweave_protocol::wire::session::LinkBatches;
 use zoweave_protocol::wire::{EarlyFrame, SessionFrame};
 use zoweave_protocol::{AgentId, Epoch, Notice, NoticeError, Now};
 use zoweave_runtime::LinkId;
-use zoweave_runtime::scheduling::Backoff;
+use zoweave_runtime::scheduling::{Backoff, Cost, Job};
 
 use super::{Attachment, Sessions, State, Timer};
 use crate::{Context, Event};
@@ -21,11 +21,17 @@ const CHECKS_PER_INTERVAL: u32 = 4;
 /// Between the checks while a notice is expired or issued in the future by this node's clock.
 const INVALID_NOTICE_DELAYS: RangeInclusive<Duration> =
     Duration::from_millis(250)..=Duration::from_secs(15);
+const CHECKING: Job = Job("notice checks");
+/// This many agents cost about as much as one row.
+const CHECK_PAGE_LENGTH: usize = 16;
 
 #[derive(Default)]
 pub(super) struct NoticeChecks {
     last_check: Now,
     backoff: Backoff,
+    /// The next index in `Sessions::sessions`, while a check is in progress.
+    next_index: Option<usize>,
+    has_found_invalid_notice: bool,
     /// The agents for which the last check requested a notice.
     overdue_agents: Vec<AgentId>,
 }
@@ -84,7 +90,7 @@ impl Sessions {
         let step = now.wall.duration_since(expected).max(expected.duration_since(now.wall));
         if step > context.config.settings.max_clock_skew / 2 {
             self.notice_checks.backoff.reset();
-            self.refresh_notices(context);
+            self.begin_notice_check(context);
         }
     }
 
@@ -100,16 +106,26 @@ impl Sessions {
         self.timers.set(Timer::RefreshNotices, context.io.now.monotonic + delay);
     }
 
+    pub(super) fn begin_notice_check(&mut self, context: &mut Context) {
+        let checks = &mut self.notice_checks;
+        (checks.next_index, checks.has_found_invalid_notice) = (Some(0), false);
+        checks.overdue_agents.clear();
+        self.schedule_notice_refresh(context);
+    }
+
     /// The hub pushes a notice each refresh interval. This requests those that would exceed two before
     /// the next check.
-    pub(super) fn refresh_notices(&mut self, context: &mut Context) {
+    pub(super) fn advance_notice_check(&mut self, context: &mut Context) {
+        let Some(mut index) = self.notice_checks.next_index else { return };
         let interval = context.config.settings.notice_refresh_interval();
         let min_age = 2 * interval - interval / CHECKS_PER_INTERVAL;
-        let now = context.io.now;
+        let (now, checks) = (context.io.now, &mut self.notice_checks);
         let mut requests = LinkBatches::default();
-        let mut are_all_valid = true;
-        self.notice_checks.overdue_agents.clear();
-        for (&id, session) in &self.sessions {
+        while let Some((&id, session)) = self.sessions.get_index(index)
+            && (index % CHECK_PAGE_LENGTH > 0
+                || context.io.budget.try_charge(CHECKING, Cost::of_rows(1)))
+        {
+            index += 1;
             let Some(attachment) = session.attachment() else { continue };
             // The wall clock covers a notice that was old on arrival, and the monotonic clock a
             // hub whose clock is slightly ahead.
@@ -118,19 +134,22 @@ impl Sessions {
             let is_valid = attachment.has_valid_time(context);
             if age >= min_age || !is_valid {
                 requests.push(attachment.link, id);
-                self.notice_checks.overdue_agents.push(id);
+                checks.overdue_agents.push(id);
+                context.io.budget.charge(CHECKING, Cost::of_rows(1));
             }
-            are_all_valid &= is_valid;
+            checks.has_found_invalid_notice |= !is_valid;
         }
         for (link, batch) in requests.drain() {
             context.io.send_early(link, EarlyFrame::new(SessionFrame::RefreshNotices(batch)));
         }
-        self.schedule_notice_refresh(context);
-        if are_all_valid {
-            self.notice_checks.backoff.reset();
-        } else {
-            self.notice_checks.backoff.record_failure(INVALID_NOTICE_DELAYS);
-            self.schedule_notice_retry(context);
+        checks.next_index = Some(index).filter(|index| *index < self.sessions.len());
+        match (checks.next_index, checks.has_found_invalid_notice) {
+            (Some(_), _) => {}
+            (None, false) => checks.backoff.reset(),
+            (None, true) => {
+                checks.backoff.record_failure(INVALID_NOTICE_DELAYS);
+                self.schedule_notice_retry(context);
+            }
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The state of one agent's session.
 
-use zoweave_protocol::wire::session::{KeyProof, LoginRefusal, Predecessor};
+use zoweave_protocol::wire::session::{KeyProof, LoginRefusal};
 use zoweave_protocol::{Epoch, Instant, Notice, StateVersion, Tip};
 use zoweave_runtime::LinkId;
 
@@ -14,8 +14,13 @@ pub struct Session {
     pub(super) state: State,
     /// The latest epoch of this process.
     pub(super) attached_epoch: Option<Epoch>,
-    /// Set from an epoch without a notice until the next attach: what preceded such epochs.
-    pub(super) unreported_predecessor: Option<Predecessor>,
+    /// Set from an epoch without a notice until the next attach: whether another process preceded one.
+    pub(super) follows_other_process: Option<bool>,
+    /// Of the latest login or resume.
+    pub(super) login_number: u64,
+    pub(super) priority: Priority,
+    /// Whether only the loss of a link has followed `last_attachment`.
+    pub(super) is_resumable: bool,
     /// Only the agent's own rotations have followed that epoch, and the link still awaits a verdict.
     pub(super) is_ended_by_rotation: bool,
     /// That epoch continues with the verdict on the agent's extra link.
@@ -36,8 +41,8 @@ pub struct Session {
     pub owner_proof_state: Option<OwnerProofState>,
     /// Until the first attach of an agent that this process has created with a supplied secret.
     pub presigned_owner_proof: Option<Box<KeyProof>>,
-    /// The notice of the last epoch, while the agent is detached. An acting primary may lack it.
-    pub(super) last_notice: Option<Box<Notice>>,
+    /// The last epoch, while the agent is detached. An acting primary may lack its notice.
+    pub(super) last_attachment: Option<Box<Attachment>>,
     pub(super) rotation_grant: GrantState,
 }
 
@@ -47,10 +52,21 @@ pub(super) enum State {
     Detached,
     /// Detached, and the next login waits for the agent's timer.
     Delayed,
-    /// Detached by the loss of its link, and the next login waits for work or for a grant.
+    /// Detached, and the next login or resume waits for work or for a grant.
     Deferred,
     LoggingIn(SentLogin),
     Attached(Attachment),
+}
+
+/// Whether an agent that is not attached needs a grant for its next login or resume.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Priority {
+    #[default]
+    Urgent,
+    /// No work is known to wait for the agent.
+    Idle,
+    /// Idle, with a grant.
+    Granted,
 }
 
 /// Why the latest verdict on the present link did not attach the agent.
@@ -104,7 +120,7 @@ impl Session {
     }
 
     pub fn get_last_notice(&self, tip: Tip) -> Option<&Notice> {
-        self.last_notice.as_deref().filter(|notice| notice.tip == tip)
+        Some(&self.last_attachment.as_ref()?.notice).filter(|notice| notice.tip == tip)
     }
 
     /// Whether the serving hub has found the agent's state current, so that a rotation is no recovery.
@@ -114,7 +130,7 @@ impl Session {
 
     /// Whether this process has had an epoch of the agent, with or without a notice.
     pub fn was_attached(&self) -> bool {
-        self.attached_epoch.is_some() || self.unreported_predecessor.is_some()
+        self.attached_epoch.is_some() || self.follows_other_process.is_some()
     }
 
     pub fn is_detached_by_rotation(&self) -> bool {
@@ -127,14 +143,6 @@ impl Session {
             links.get_joined_link(slot).is_none()
                 && links.get_last_error(links.get_slot_hub(slot).home).is_some()
         })
-    }
-
-    /// Takes the unreported predecessor, and returns it unless `latest` implies a greater loss.
-    pub(super) fn merge_predecessor(&mut self, latest: Predecessor) -> Predecessor {
-        match (self.unreported_predecessor.take(), latest) {
-            (None | Some(Predecessor::Same), _) | (_, Predecessor::Uncompared) => latest,
-            (Some(unreported), _) => unreported,
-        }
     }
 
     /// A verdict or the loss of the link leaves the agent detached for more than a rotation or a link change.

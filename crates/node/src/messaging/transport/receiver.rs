@@ -524,6 +524,7 @@ fn check_recipient(
     let header = &arrival.transfer.envelope.header;
     match header.kind {
         _ if !is_attached_on(services, header.recipient, arrival.link) => {
+            services.identity.prioritize_attach(header.recipient);
             Err(Refusal::RecipientNotAttached)
         }
         EnvelopeKind::Message => inbox.admit_stream(services, arrival.stream(), header.message_id),

@@ -106,8 +106,16 @@ fn only_the_logins_after_a_start_delay_readiness() {
     assert!(simulation.get_node_status(0).ready);
     let ids = [alice.id, bob.id];
     simulation.filter_frames(FrameAction::Drop, move |_, _, frame| {
-        matches!(frame, Frame::Session(SessionFrame::Login(logins))
-            if !logins.iter().any(|login| ids.contains(&login.agent)))
+        let agents: Vec<_> = match frame {
+            Frame::Session(SessionFrame::Login(logins)) => {
+                logins.iter().map(|login| login.agent).collect()
+            }
+            Frame::Session(SessionFrame::Resume(resumes)) => {
+                resumes.iter().map(|resume| resume.agent).collect()
+            }
+            _ => return false,
+        };
+        !agents.iter().any(|agent| ids.contains(agent))
     });
 
     for (host, expected) in [(HUB, true), (NODE, false)] {

@@ -20,6 +20,7 @@ mod removed_hubs;
 mod resealing;
 mod restarts;
 mod restores;
+mod resumes;
 mod revocations;
 mod rotations;
 

@@ -15,7 +15,7 @@ use super::*;
 
 const IDLE_AGENT_COUNT: usize = 160;
 
-fn count_attached_agents(simulation: &mut Simulation) -> usize {
+pub(super) fn count_attached_agents(simulation: &mut Simulation) -> usize {
     let status = simulation.get_node_status(0);
     status.agent_counts.get(&AgentState::Attached).map_or(0, |count| *count as usize)
 }
@@ -60,11 +60,11 @@ fn only_agents_with_work_attach_while_a_restored_hub_catches_up() {
 
 #[test]
 fn idle_agents_log_in_slowly_while_rounds_are_slow() {
-    const AGENT_COUNT: usize = 2000;
+    const AGENT_COUNT: usize = 2500;
     let mut simulation = Simulation::start(Options { node_hubs: vec![0], ..Options::default() });
     create_agents(&mut simulation, AGENT_COUNT);
     simulation.run_for(2 * SECOND);
-    simulation.stop_host(HUB, StopKind::Kill);
+    simulation.restart_host(NODE, StopKind::Kill);
     while !(1..AGENT_COUNT).contains(&count_attached_agents(&mut simulation)) {
         simulation.run_for(SECOND / 200);
     }
@@ -79,10 +79,13 @@ fn idle_agents_log_in_slowly_while_rounds_are_slow() {
     assert_eq!(count_attached_agents(&mut simulation), AGENT_COUNT);
 }
 
-fn is_idle_grant(frame: &Frame) -> bool {
+pub(super) fn is_idle_grant(frame: &Frame) -> bool {
     matches!(
         frame,
-        Frame::Session(SessionFrame::GrantLogins { purpose: LoginPurpose::IdleAgents, .. })
+        Frame::Session(SessionFrame::GrantLogins {
+            purpose: LoginPurpose::IdleAgents | LoginPurpose::IdleResumes,
+            ..
+        })
     )
 }
 

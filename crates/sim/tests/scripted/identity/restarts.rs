@@ -47,7 +47,7 @@ fn hub_crash_or_wipe_alone_ends_no_task() {
 }
 
 #[test]
-fn final_version_survives_a_hub_wipe_one_second_after_the_node_crashed() {
+fn last_version_survives_a_hub_wipe_one_second_after_the_node_crashed() {
     assert_harmless(|simulation| {
         simulation.stop_host(NODE, StopKind::Kill);
         simulation.run_for(SECOND);
