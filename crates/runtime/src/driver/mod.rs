@@ -45,6 +45,8 @@ pub const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(30);
 
 /// The oldest that the clock offset and the free disk space can be at a step.
 pub const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+/// Over twice the step budget. The debug log lists the jobs of such steps.
+const LONG_STEP_DURATION: Duration = Duration::from_millis(20);
 /// How long writes that no output waits for may stay unsynced, so that they share a later sync.
 pub const LAZY_SYNC_DELAY: Duration = Duration::from_secs(1);
 /// Reusing a released page costs a fault.
@@ -320,9 +322,14 @@ impl<M: Machine> Driver<M> {
             self.runner.io_mut().delays.record_pause(now.monotonic, pause);
         }
         let started_at = std::time::Instant::now();
+        let input_count = self.inputs.len();
         let step = self.runner.step(now, self.inputs.drain(..));
         let (io, duration) = (self.runner.io_mut(), started_at.elapsed());
         io.statistics.step_duration.record_duration(duration);
+        if duration >= LONG_STEP_DURATION {
+            let jobs = io.budget.job_costs();
+            tracing::debug!(duration_ms = duration.as_millis(), input_count, ?jobs, "long step");
+        }
         io.delays.record_step(now.monotonic, duration);
         let backlog_age = now.monotonic.duration_since(self.backlog_since.unwrap_or(now.monotonic));
         io.delays.record_load(now.monotonic + duration, duration + backlog_age);

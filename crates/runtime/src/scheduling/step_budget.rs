@@ -104,6 +104,10 @@ impl StepBudget {
         self.has_deferred_job
     }
 
+    pub fn job_costs(&self) -> &[(Job, Cost)] {
+        &self.job_costs
+    }
+
     pub fn total_cost(&self) -> Cost {
         self.total_cost
     }
