@@ -22,6 +22,8 @@ pub struct Layers {
     pub active: Memtable,
     /// The previous generation, until `runs` holds it.
     pub frozen: Option<Arc<Memtable>>,
+    /// The same afterwards, while the store is busy. The rows of unfinished work are read again soon.
+    pub checkpointed: Option<Arc<Memtable>>,
     pub runs: TreeReader,
 }
 
@@ -47,7 +49,7 @@ impl Layers {
 
     /// The inner `None` is a deletion.
     fn find_in_memtables(&self, key: &[u8]) -> Option<Option<EncodedValue<'_>>> {
-        self.iterate_memtables().find_map(|memtable| memtable.get(key))
+        self.iterate_memtables().chain(self.checkpointed.as_deref()).find_map(|rows| rows.get(key))
     }
 
     /// Also returns the number of deletions that precede the first row.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use zoweave_protocol::codec;
 use zoweave_protocol::collections::Cache;
 
-use super::block::Block;
+use super::block::{Block, search_encoded_block};
 use super::filter::KeyHash;
 use super::merge::{Cursor, take_next};
 use super::run::{Partition, Run, Value};
@@ -26,6 +26,8 @@ type BlockCache = RefCell<Cache<Pointer, Arc<Block>>>;
 pub struct TreeReader {
     pub tree: Arc<Tree>,
     data_blocks: BlockCache,
+    /// The data blocks that one lookup has searched without decoding. A second lookup caches them.
+    searched_blocks: RefCell<Cache<Pointer, ()>>,
     /// Random reads would evict these from a shared cache, and then need two reads each.
     index_blocks: BlockCache,
     filters: RefCell<Cache<Pointer, Vec<u8>>>,
@@ -50,7 +52,9 @@ impl TreeReader {
 
     fn with_capacities(tree: Arc<Tree>, block_count: usize, filter_count: usize) -> Self {
         let [data_blocks, index_blocks] = [block_count; 2].map(|count| Cache::new(count).into());
-        Self { tree, data_blocks, index_blocks, filters: Cache::new(filter_count).into() }
+        let (searched_blocks, filters) =
+            (Cache::new(block_count).into(), Cache::new(filter_count).into());
+        Self { tree, data_blocks, searched_blocks, index_blocks, filters }
     }
 
     /// Returns the previous tree. The caches keep the blocks of the runs that both trees have.
@@ -77,10 +81,17 @@ impl TreeReader {
                 continue;
             }
             let index_block = self.read_index_block(partition)?;
-            let block = self.read_data_block(&index_block, index_block.find_index(key))?;
-            if let Some((found_key, value)) = block.get_entry(block.find_index(key))
-                && found_key == key
-            {
+            let pointer = get_block_pointer(&index_block, index_block.find_index(key))?;
+            let (encoded, block);
+            let value = if self.is_first_lookup(pointer) {
+                encoded = self.tree.read(pointer)?;
+                search_encoded_block(&encoded, key).ok_or_else(|| report_malformed(pointer))?
+            } else {
+                block = self.read_block(&self.data_blocks, pointer)?;
+                let entry = block.get_entry(block.find_index(key));
+                entry.filter(|(found_key, _)| *found_key == key).map(|(_, value)| value)
+            };
+            if let Some(value) = value {
                 return convert(Value::decode(value)?);
             }
         }
@@ -116,9 +127,14 @@ impl TreeReader {
         Ok(is_match)
     }
 
-    fn read_data_block(&self, index_block: &Block, index: usize) -> Result<Arc<Block>, StoreError> {
-        let (_, pointer) = index_block.get_entry(index).unwrap_or_default();
-        self.read_block(&self.data_blocks, codec::decode(pointer)?)
+    fn is_first_lookup(&self, pointer: Pointer) -> bool {
+        let mut searched_blocks = self.searched_blocks.borrow_mut();
+        let is_first = self.data_blocks.borrow_mut().get(&pointer).is_none()
+            && searched_blocks.remove(&pointer).is_none();
+        if is_first {
+            searched_blocks.insert(pointer, ());
+        }
+        is_first
     }
 
     fn read_index_block(&self, partition: &Partition) -> Result<Arc<Block>, StoreError> {
@@ -130,12 +146,20 @@ impl TreeReader {
         if let Some(block) = blocks.get(&pointer) {
             return Ok(block.clone());
         }
-        let block = Arc::new(Block::decode(self.tree.read(pointer)?).ok_or_else(|| {
-            StoreError::from_corruption(format!("segment {} is malformed", pointer.segment))
-        })?);
+        let block = Block::decode(self.tree.read(pointer)?);
+        let block = Arc::new(block.ok_or_else(|| report_malformed(pointer))?);
         blocks.insert(pointer, block.clone());
         Ok(block)
     }
+}
+
+fn get_block_pointer(index_block: &Block, index: usize) -> Result<Pointer, StoreError> {
+    let (_, pointer) = index_block.get_entry(index).unwrap_or_default();
+    Ok(codec::decode(pointer)?)
+}
+
+fn report_malformed(pointer: Pointer) -> StoreError {
+    StoreError::from_corruption(format!("segment {} is malformed", pointer.segment))
 }
 
 struct RunCursor<'a> {
@@ -183,7 +207,8 @@ impl Cursor for RunCursor<'_> {
             } else if let Some((index_block, indexes)) = &mut self.index_block
                 && let Some(index) = take_next(indexes, self.direction)
             {
-                let block = self.reader.read_data_block(index_block, index)?;
+                let pointer = get_block_pointer(index_block, index)?;
+                let block = self.reader.read_block(&self.reader.data_blocks, pointer)?;
                 let indexes = self.find_indexes(&block);
                 self.data_block = Some((block, indexes));
             } else if let Some(partition) = take_next(&mut self.partitions, self.direction) {

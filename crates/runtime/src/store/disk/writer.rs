@@ -28,6 +28,8 @@ const MIN_GENERATION_BYTES: usize = 1 << 20;
 const CHECKPOINT_DELAY: Duration = Duration::from_secs(5);
 /// Any generation with a write ends at this age, so that a few deletions also free their space.
 const MAX_GENERATION_AGE: Duration = Duration::from_mins(1);
+/// A generation that ended within this time stays in memory until the next one ends or has this age.
+const MAX_BUSY_GENERATION_AGE: Duration = Duration::from_secs(2);
 /// How much may wait for a sync before the writer asks for backpressure.
 const MAX_UNSYNCED_BYTES: usize = 64 << 20;
 /// A larger commit shows that the machine is busy, even between two inputs.
@@ -48,6 +50,7 @@ pub struct Writer {
     generation: Generation,
     generation_bytes: usize,
     generation_started_at: Duration,
+    was_previous_generation_busy: bool,
     /// The latest generation whose checkpoint was started.
     checkpoint_generation: Generation,
     /// The `release_count` at the last selection of a compaction.
@@ -89,6 +92,7 @@ impl Writer {
             generation,
             generation_bytes: current.end_position as usize,
             generation_started_at: executor.read_clock(),
+            was_previous_generation_busy: false,
             checkpoint_generation: tree.generation,
             handled_release_count: None,
             is_space_scarce: false,
@@ -196,6 +200,9 @@ impl Writer {
     pub fn advance_checkpoints(&mut self) {
         self.start_due_tasks();
         let age = self.executor.read_clock() - self.generation_started_at;
+        if age >= MAX_BUSY_GENERATION_AGE {
+            self.release_checkpointed_rows();
+        }
         let exceeds_min_size =
             self.generation_bytes >= MIN_GENERATION_BYTES || self.status.borrow().can_shrink_log;
         let max_age = if self.is_space_scarce { CHECKPOINT_DELAY } else { MAX_GENERATION_AGE };
@@ -214,13 +221,17 @@ impl Writer {
         }
         self.start_due_tasks();
         self.start_sync();
+        self.release_checkpointed_rows();
         let memtable = std::mem::take(&mut self.layers.lock().active);
         self.layers.lock().frozen = Some(Arc::new(memtable));
         self.send_log_request(LogRequest::Rotate, TaskKind::Log);
 
         self.generation += 1;
         self.generation_bytes = 0;
-        self.generation_started_at = self.executor.read_clock();
+        let started_at =
+            std::mem::replace(&mut self.generation_started_at, self.executor.read_clock());
+        self.was_previous_generation_busy =
+            self.generation_started_at - started_at < MAX_BUSY_GENERATION_AGE;
     }
 
     pub fn is_checkpoint_running(&self) -> bool {
@@ -248,9 +259,19 @@ impl Writer {
         let mut layers = self.layers.lock();
         if !Arc::ptr_eq(tree, &layers.runs.tree) {
             let memtable = layers.frozen.take_if(|_| tree.generation + 1 == self.generation);
+            if self.was_previous_generation_busy && memtable.is_some() {
+                layers.checkpointed = memtable.clone();
+            }
             let old_tree = layers.runs.replace_tree(tree.clone());
             drop(layers);
             self.submit_task(TaskKind::Release(Some(Box::new((memtable, old_tree)))));
+        }
+    }
+
+    fn release_checkpointed_rows(&mut self) {
+        let memtable = self.layers.lock().checkpointed.take();
+        if let Some(memtable) = memtable {
+            self.submit_task(TaskKind::Release(Some(Box::new(memtable))));
         }
     }
 
