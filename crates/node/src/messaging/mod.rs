@@ -207,8 +207,8 @@ impl Messaging {
         let timeouts = [
             receiver.next_timeout(),
             receiver.answers.next_deadline(),
-            receiver.opener.next_eviction_time(),
-            transmitter.sealing.sealer.next_erasure_time(),
+            receiver.opening.next_eviction_time(),
+            transmitter.sealing.next_erasure_time(),
             outbox.next_timeout(),
             inbox.next_timeout(),
             self.tasks.next_timeout(),
@@ -287,7 +287,7 @@ impl Pipeline {
                 self.outbox.handle_stop(services);
             }
             Event::AgentKeysAdded { agent } => {
-                self.transmitter.sealing.sealer.discard_keys();
+                self.transmitter.sealing.discard_keys();
                 self.inbox.receipt_resealing.handle_new_keys(services, agent);
                 if !self.inbox.receipt_resealing.is_unfinished(agent) {
                     self.outbox.skip_empty_resealing(services, agent);

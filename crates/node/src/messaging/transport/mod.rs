@@ -3,7 +3,9 @@
 //! Nothing here is durable. The outbox sends a message again until it has a receipt, the inbox
 //! answers each duplicate with a new receipt, and the hub keeps an envelope until it is answered.
 
+mod batch_worker;
 mod credentials;
+mod opening;
 mod receipt_tokens;
 mod receipts;
 mod receiver;

@@ -11,7 +11,7 @@ use zoweave_client::types::EventData;
 use zoweave_protocol::collections::{Cache, HashMap};
 use zoweave_protocol::content::{Disposition, MessageContent, ReceiptContent, Rejection};
 use zoweave_protocol::receipt_token::ReceiptToken;
-use zoweave_protocol::sealing::{OpenError, OpenRequest, Opener};
+use zoweave_protocol::sealing::{OpenError, OpenRequest};
 use zoweave_protocol::wire::lane::MIN_BACKGROUND_BYTES;
 use zoweave_protocol::wire::relay::{
     Location, Probe, Refusal, StreamId, Transfer, TransferAnswer, WINDOW_BYTES,
@@ -26,6 +26,7 @@ use zoweave_runtime::machine::{WorkerTask, Workers};
 use zoweave_runtime::scheduling::{Coalescer, Cost, Job, Spacing, StepBudget};
 use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 
+use super::opening::OpeningQueue;
 use super::{Receipt, Transmitter};
 use crate::messaging::inbox::Inbox;
 use crate::messaging::outbox::Outbox;
@@ -37,7 +38,7 @@ use crate::{Context, contacts};
 const MAX_UNANSWERED_BYTES: usize = 8 * WINDOW_BYTES;
 /// A consumer needs several steps for each batch. A saturated node that recorded more per step would
 /// record messages faster than it offers them, and then have to read them back from the disk.
-const MAX_MESSAGES_PER_STEP: usize = 256;
+pub(super) const MAX_MESSAGES_PER_STEP: usize = 256;
 /// The key events and deduplication records that blocked senders may make the node store.
 const BLOCKED_ROW_RATE: Rate = Rate { tokens_per_second: 1, burst_tokens: 4096 };
 /// A flood of bad envelopes must not flood the log. Each rejection is an event too.
@@ -59,17 +60,31 @@ pub struct AcceptedMessage {
 /// A link, a sender and a recipient. A file's envelopes need no order, so each adds its id.
 type Pair = (LinkId, AgentId, AgentId, Option<MessageId>);
 
-struct Arrival {
-    link: LinkId,
-    transfer: Transfer,
+pub(super) struct Arrival {
+    pub link: LinkId,
+    pub transfer: Transfer,
     /// As of the arrival. Opening takes the sealed content out of `transfer`.
-    size_bytes: usize,
+    pub size_bytes: usize,
     received_at: Instant,
     /// Present once a worker has opened the envelope.
-    content: Option<Result<Bytes, OpenError>>,
+    pub content: Option<Result<Bytes, OpenError>>,
 }
 
 impl Arrival {
+    pub fn take_request(
+        &mut self,
+        decryption_key: DecryptionKey,
+        sender_key: PublicKey,
+    ) -> OpenRequest {
+        let envelope = &mut self.transfer.envelope;
+        let (header, sealed) = (envelope.header, std::mem::take(&mut envelope.sealed));
+        OpenRequest {
+            envelope: Envelope { header, credentials: Bytes::new(), sealed },
+            decryption_key,
+            sender_key,
+        }
+    }
+
     fn pair(&self) -> Pair {
         let header = &self.transfer.envelope.header;
         let is_file = matches!(header.kind, EnvelopeKind::FileRequest | EnvelopeKind::FileResponse);
@@ -98,15 +113,9 @@ struct CheckedArrival {
 
 impl CheckedArrival {
     fn take_request(&mut self) -> OpenRequest {
-        let envelope = &mut self.arrival.transfer.envelope;
-        OpenRequest {
-            envelope: Envelope { sealed: std::mem::take(&mut envelope.sealed), ..envelope.clone() },
-            decryption_key: self.decryption_key.clone(),
-            sender_key: match self.signer {
-                Signer::Verified(VerifiedSender { signing_key, .. })
-                | Signer::Superseded { signing_key, .. } => signing_key,
-            },
-        }
+        let (Signer::Verified(VerifiedSender { signing_key, .. })
+        | Signer::Superseded { signing_key, .. }) = self.signer;
+        self.arrival.take_request(self.decryption_key.clone(), signing_key)
     }
 }
 
@@ -136,7 +145,8 @@ impl Default for Postponed {
 
 #[derive(Default)]
 pub struct Receiver {
-    pub opener: Opener,
+    pub opening: OpeningQueue,
+    /// They precede those of `opening`.
     arrivals: VecDeque<Arrival>,
     /// By sender, the arrivals that wait for a lookup of its log.
     deferred: HashMap<AgentId, VecDeque<Arrival>>,
@@ -164,7 +174,7 @@ impl Receiver {
         for transfer in transfers {
             let size_bytes = transfer.envelope.size_bytes();
             self.unanswered_bytes += size_bytes;
-            self.arrivals.push_back(Arrival {
+            self.opening.incoming.push_back(Arrival {
                 link,
                 transfer,
                 size_bytes,
@@ -186,9 +196,9 @@ impl Receiver {
         for (_, opening) in self.openings.extract_if(.., |key, _| key.0 == link) {
             self.arrivals.extend(opening.arrivals);
         }
-        for arrivals in
-            self.deferred.values_mut().chain([&mut self.arrivals, &mut self.postponed.receipts])
-        {
+        self.opening.record_closed_link(link);
+        let queues = [&mut self.arrivals, &mut self.opening.incoming, &mut self.postponed.receipts];
+        for arrivals in self.deferred.values_mut().chain(queues) {
             let discarded = arrivals.iter().filter(|arrival| arrival.link == link);
             self.unanswered_bytes -= discarded.map(|arrival| arrival.size_bytes).sum::<usize>();
             arrivals.retain(|arrival| arrival.link != link);
@@ -207,7 +217,7 @@ impl Receiver {
         outbox: &mut Outbox,
         transmitter: &mut Transmitter,
     ) {
-        self.opener.evict_unused_keys(services.now().monotonic);
+        self.unanswered_bytes -= self.opening.advance(services, &mut self.arrivals);
         self.has_remaining_work = false;
         self.resume_opened_arrivals();
         if self.postponed.recheck_at.take_if(|time| *time <= services.now().monotonic).is_some() {
@@ -218,7 +228,7 @@ impl Receiver {
             return;
         }
         let batch = self.take_batch(&mut services.context.io.budget);
-        self.has_remaining_work = !self.arrivals.is_empty();
+        self.has_remaining_work = !self.arrivals.is_empty() || self.opening.has_work();
         let envelopes = batch.iter().map(|arrival| &arrival.transfer.envelope);
         services.pins.prepare_senders(services.context, envelopes);
         let mut checked: Vec<_> = batch
@@ -227,7 +237,8 @@ impl Receiver {
             .collect();
         let unopened = checked.iter_mut().filter(|checked| checked.arrival.content.is_none());
         let mut results = self
-            .opener
+            .opening
+            .get_opener()
             .open_batch(unopened.map(CheckedArrival::take_request).collect())
             .into_iter();
         for CheckedArrival { mut arrival, signer, .. } in checked {
@@ -312,7 +323,7 @@ impl Receiver {
             self.answer_arrival(&arrival, TransferAnswer::Refused(refusal));
             return None;
         }
-        if arrival.content.is_none()
+        if (arrival.content.is_none() || arrival.size_bytes < MIN_BACKGROUND_BYTES)
             && let Some(opening) = self.openings.get_mut(&arrival.pair())
         {
             opening.arrivals.push_back(arrival);
@@ -441,7 +452,7 @@ impl Receiver {
             return Some(checked);
         }
         let request = checked.take_request();
-        let mut opener = self.opener.fork(&request);
+        let mut opener = self.opening.get_opener().fork(&request);
         let task =
             workers.start_computation(cost, move || opener.open_batch(vec![request]).remove(0));
         self.openings
@@ -532,7 +543,10 @@ fn check_recipient(
     }
 }
 
-fn get_decryption_key(services: &Services, header: &EnvelopeHeader) -> Option<DecryptionKey> {
+pub(super) fn get_decryption_key(
+    services: &Services,
+    header: &EnvelopeHeader,
+) -> Option<DecryptionKey> {
     services.identity.get_decryption_key(
         services.store(),
         header.recipient,

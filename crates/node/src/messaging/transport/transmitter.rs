@@ -213,6 +213,7 @@ impl Transmitter {
                     tracing::error!(%key.message_id, %error, "cannot read a message's payload");
                     damaged_messages.push((key, error));
                 }
+                Err(SealingError::Discarded) => {}
                 // That recipient gets nothing, and its messages expire.
                 Err(SealingError::UnusableKey(error)) => {
                     tracing::debug!(%key.recipient, %error, "cannot seal")
@@ -233,6 +234,7 @@ impl Transmitter {
 
     /// The agent's next attach resends these messages.
     pub fn discard_unconfirmed(&mut self, agent: AgentId) {
+        self.sealing.discard_messages(agent);
         for (tag, transmission, _) in self.take_unconfirmed(agent, |_| true) {
             self.abandon_transmission(transmission.link, tag);
         }
