@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 
 /// Copying a smaller input costs less than counting references to it.
-const MIN_SHARED_BYTES: usize = 16 << 10;
+const MIN_SHARED_BYTES: usize = 512;
 
 thread_local! {
     /// The input of the running [`decode_shared`]. serde has no other way to pass it to a field.

@@ -79,6 +79,9 @@ define_frame! {
     Replica(ReplicaFrame),
 }
 
+/// A smaller frame may be part of a read buffer, which a slice of it would keep alive.
+const MIN_SHARED_FRAME_BYTES: usize = 16 << 10;
+
 impl Frame {
     /// Ignores what a later release may add: bytes after the known fields, and a whole frame with an
     /// unknown index, for which it returns `None`.
@@ -86,9 +89,13 @@ impl Frame {
         if postcard::take_from_bytes::<u32>(bytes)?.0 as usize >= VARIANT_COUNT {
             return Ok(None);
         }
-        match codec::decode_shared(bytes) {
+        let decode = |bytes: &bytes::Bytes| match bytes.len() {
+            ..MIN_SHARED_FRAME_BYTES => codec::decode(bytes),
+            _ => codec::decode_shared(bytes),
+        };
+        match decode(bytes) {
             Err(codec::DecodeError::TrailingBytes { byte_count }) => {
-                codec::decode_shared(&bytes.slice(..bytes.len() - byte_count)).map(Some)
+                decode(&bytes.slice(..bytes.len() - byte_count)).map(Some)
             }
             result => result.map(Some),
         }
