@@ -11,6 +11,7 @@ use zoweave_client::types::*;
 use zoweave_protocol::RotationSecret;
 use zoweave_runtime::alerts::NumberedAlert;
 
+pub use crate::messaging::PreparedSend;
 use crate::statistics::NodeStatistics;
 
 /// Defines an enum whose variants each wrap a distinct type, with conversions in both directions.
@@ -170,7 +171,7 @@ pub enum PinsCommand {
 pub enum OutboxCommand {
     /// [`Reply::Sent`], once the messages are durable. After an item gets `backpressure`, so does
     /// each later item with the same sender and recipient, so that a retry keeps their order.
-    Send(Vec<ForAgent<SendRequest>>),
+    Send(Vec<PreparedSend>),
     /// [`Reply::Outcomes`]. An unknown agent or message gets [`Outcome::sender_restored`].
     WaitForOutcomes(OutcomesRequest),
     /// [`Reply::Message`], or the error `not_found`.

@@ -34,6 +34,7 @@ pub(crate) use self::inbox::migrations as inbox_migrations;
 pub use self::inbox::read_claims;
 pub(crate) use self::inbox::transcript_migrations;
 use self::outbox::Outbox;
+pub use self::outbox::PreparedSend;
 pub(crate) use self::outbox::migrations as outbox_migrations;
 use self::services::Services;
 pub(crate) use self::tasks::migrations as task_migrations;

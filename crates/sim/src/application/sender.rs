@@ -117,7 +117,7 @@ impl Messages {
         message.was_retry = std::mem::replace(message.request.idempotency_fields().1, true);
         match request {
             MessageRequest::Send(request) => {
-                OutboxCommand::Send(vec![ForAgent { agent, request }]).into()
+                OutboxCommand::Send(vec![ForAgent { agent, request }.into()]).into()
             }
             MessageRequest::OpenTask(request) => {
                 TasksCommand::Open(vec![ForAgent { agent, request }]).into()

@@ -90,7 +90,9 @@ async fn run_send(
         caller.require_agent(agent)?;
         check_send(request)
     };
-    caller.run_batch(items, check_item, OutboxCommand::Send).await
+    let build_command =
+        |items: Vec<_>| OutboxCommand::Send(items.into_iter().map(Into::into).collect());
+    caller.run_batch(items, check_item, build_command).await
 }
 
 /// Says where a sent message is and why it waits.

@@ -18,6 +18,7 @@ use super::Outbox;
 use super::accounts::{OUTBOX_QUOTA, build_outcome_account};
 use super::clock_correction::{compute_max_accepted_expiry, may_hubs_refuse};
 use super::expiration::{MIN_OUTCOME_RETENTION, MessageRecord, delete_outcome};
+use super::prepared_send::PreparedSend;
 use super::stream::StreamKey;
 use super::tables::{BODIES, FINISHED, FinishedMessage, PENDING, PendingMessage};
 use crate::messaging::files::Reference;
@@ -43,6 +44,8 @@ pub struct Submission {
     pub agent_name: Name,
     pub id: MessageId,
     pub has_idempotency_key: bool,
+    /// See [`PreparedSend`].
+    pub prepared_digest: Option<ContentDigest>,
     pub is_retry: bool,
     pub recipient: AgentId,
     pub hub_hint: Option<HubId>,
@@ -71,9 +74,10 @@ impl Submission {
 
     fn compute_digest(&self) -> Option<ContentDigest> {
         let task = self.task.map(|part| (part.compute_task_id(self.agent, self.id), part.state()));
-        self.has_idempotency_key.then(|| {
+        let compute = || {
             ContentDigest::compute(self.recipient, self.queue.as_ref(), task, &self.body.payload)
-        })
+        };
+        self.has_idempotency_key.then(|| self.prepared_digest.unwrap_or_else(compute))
     }
 
     fn has_same_content(&self, record: &MessageRecord) -> bool {
@@ -117,7 +121,7 @@ impl Outbox {
     pub(super) fn send_messages(
         &mut self,
         services: &mut Services,
-        items: Vec<ForAgent<SendRequest>>,
+        items: Vec<PreparedSend>,
     ) -> BatchResults<Outcome> {
         items.into_iter().map(|item| self.send_message(services, item)).collect()
     }
@@ -125,10 +129,9 @@ impl Outbox {
     pub fn send_message(
         &mut self,
         services: &mut Services,
-        ForAgent { agent: agent_name, request }: ForAgent<SendRequest>,
+        PreparedSend { item: ForAgent { agent: agent_name, request }, id, digest }: PreparedSend,
     ) -> Result<Outcome, ApiError> {
-        let SendRequest { to, payload, idempotency_key, queue, reply_queue, reply_to, .. } =
-            request;
+        let SendRequest { to, payload, queue, reply_queue, reply_to, .. } = request;
         let agent = services.find_agent(&agent_name)?;
         let (recipient, hub_hint) =
             contacts::resolve_address(services.context, services.identity, &to)?;
@@ -141,8 +144,9 @@ impl Outbox {
         let submission = Submission {
             agent,
             agent_name,
-            id: create_message_id(services.context, idempotency_key.as_deref()),
-            has_idempotency_key: idempotency_key.is_some(),
+            id: id.unwrap_or_else(|| create_message_id(services.context, None)),
+            has_idempotency_key: id.is_some(),
+            prepared_digest: digest,
             is_retry: request.retry,
             recipient,
             hub_hint,

@@ -70,7 +70,7 @@ fn apply_submission(
 ) -> Result<SubmissionResult, ApiError> {
     match item {
         Submission::Message(request) => outbox
-            .send_message(services, ForAgent { agent, request })
+            .send_message(services, ForAgent { agent, request }.into())
             .map(SubmissionResult::Message),
         Submission::Task(request) => {
             open_task(services, outbox, ForAgent { agent, request }).map(SubmissionResult::Task)

@@ -64,7 +64,7 @@ fn replayed_receipt_does_not_finish_a_later_message_with_the_same_key() {
         ttl_ms: Some(60_000),
         ..SendRequest::new(bob.address.clone(), "run")
     };
-    let send = OutboxCommand::Send(vec![ForAgent { agent: alice.name.clone(), request }]);
+    let send = OutboxCommand::Send(vec![ForAgent { agent: alice.name.clone(), request }.into()]);
     let (frame_sender, receipts) = std::sync::mpsc::channel();
     simulation.set_frame_filter(move |_, receiver, frame| {
         if receiver == Host::Node(0) && matches!(frame, Frame::Relay(RelayFrame::Transfer(_))) {

@@ -32,7 +32,7 @@ fn expiry_is_reported_before_the_scan_reaches_the_message_and_stays_final() {
     simulation.isolate_host(ALICE_NODE);
     let item = ForAgent { agent: alice.name.clone(), request: build_request(&bob, TTL) };
     let results: BatchResults<Outcome> =
-        simulation.call_node(0, OutboxCommand::Send(vec![item; MESSAGE_COUNT]));
+        simulation.call_node(0, OutboxCommand::Send(vec![item.into(); MESSAGE_COUNT]));
     // The scan goes in the order of the ids.
     let last = results.into_iter().flatten().max_by_key(|outcome| outcome.id).unwrap();
     // The power loss then undoes steps that followed the reply's.

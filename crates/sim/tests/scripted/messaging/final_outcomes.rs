@@ -180,7 +180,7 @@ fn address_with_a_wrong_hub_fails_no_correctly_addressed_message() {
             ForAgent { agent: alice.name.clone(), request: SendRequest::new(to, payload) }
         });
 
-        simulation.submit_command(0, OutboxCommand::Send(items.into()));
+        simulation.submit_command(0, OutboxCommand::Send(items.map(Into::into).into()));
         simulation.run_for(4 * SETTLE_TIME);
 
         assert_eq!(list_handled_payloads(&simulation, 1).last(), Some(&"correct"), "{wrong_hub}");

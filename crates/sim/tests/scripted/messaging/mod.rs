@@ -101,7 +101,8 @@ fn call_send(
     sender: &Agent,
     request: SendRequest,
 ) -> Result<Outcome, ApiError> {
-    let command = OutboxCommand::Send(vec![ForAgent { agent: sender.name.clone(), request }]);
+    let command =
+        OutboxCommand::Send(vec![ForAgent { agent: sender.name.clone(), request }.into()]);
     simulation.call_node::<BatchResults<Outcome>>(sender.node, command).remove(0)
 }
 
@@ -112,7 +113,8 @@ fn send_burst(
     request: &SendRequest,
     count: usize,
 ) -> usize {
-    let items = vec![ForAgent { agent: sender.name.clone(), request: request.clone() }; count];
+    let items =
+        vec![ForAgent { agent: sender.name.clone(), request: request.clone() }.into(); count];
     let results: BatchResults<Outcome> =
         simulation.call_node(sender.node, OutboxCommand::Send(items));
     let errors = results.into_iter().filter_map(Result::err);
