@@ -29,7 +29,7 @@ pub use self::external::ExternalFaults;
 use self::index::Index;
 use crate::history::{Change, History, Process, Record, Replica, SECOND, Time};
 use crate::plan::Plan;
-use crate::report::{Category, ResourceTotals, Summary};
+use crate::report::{Category, Merge, PeakUsage, ResourceTotals, Summary, find_period};
 
 /// How much later than a node the lab may learn of a change, when the processors are saturated.
 const OBSERVATION_DELAY: Time = SECOND;
@@ -93,6 +93,7 @@ impl Checker<'_> {
 
     fn summarize_run(&mut self) {
         let index = self.index;
+        let mut peaks = BTreeMap::<_, PeakUsage>::new();
         let mut resources: BTreeMap<(&str, u32), ResourceTotals> = BTreeMap::new();
         for (line_index, line) in index.list_covered_lines() {
             match &line.record {
@@ -113,9 +114,17 @@ impl Checker<'_> {
                     totals.cpu_seconds += sample.cpu_seconds;
                     totals.peak_memory_bytes = totals.peak_memory_bytes.max(sample.memory_bytes);
                     totals.disk_bytes = sample.disk_bytes;
+                    let period = find_period(index.scenario, sample.time);
+                    let peak = peaks.entry((&sample.kind, period, line.host)).or_default();
+                    peak.memory_bytes = peak.memory_bytes.max(sample.memory_bytes);
+                    peak.disk_bytes = peak.disk_bytes.max(sample.disk_bytes);
                 }
                 _ => {}
             }
+        }
+        for ((kind, period, _), peak) in peaks {
+            let periods = self.summary.period_usage.entry(kind.clone()).or_default();
+            periods.entry(period).or_default().merge_from(peak);
         }
         for ((kind, _), totals) in resources {
             self.summary.add_resources(kind, totals);

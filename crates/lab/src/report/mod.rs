@@ -2,6 +2,7 @@
 
 mod histogram;
 mod html;
+mod periods;
 mod phase_tables;
 mod phases;
 mod summary;
@@ -15,6 +16,7 @@ use serde_json::Value;
 
 pub use self::histogram::{Histogram, Percentiles};
 pub use self::html::render_html;
+pub use self::periods::{PeakUsage, PeriodReport, find_period};
 pub use self::phases::{HubWaits, LongestWait, PhaseReport, compute_limits};
 use self::phases::{PhaseSummary, WaitReport, describe_limit};
 pub(crate) use self::summary::Merge;
@@ -56,6 +58,9 @@ pub struct Report {
     pub rotation_ms: Percentiles,
     pub impersonation: Impersonation,
     pub resources: BTreeMap<&'static str, ResourceTotals>,
+    /// Empty for a short run, like `growth`.
+    pub periods: Vec<PeriodReport>,
+    pub growth: BTreeMap<String, f64>,
     pub expectations: Vec<ExpectationResult>,
     pub findings: Vec<Finding>,
 }
@@ -108,6 +113,7 @@ impl Report {
             let totals = summary.phases.get(&index).unwrap_or(&empty_phase);
             (phase.name.clone(), PhaseReport::new(scenario, summary.host_count, phase, totals))
         };
+        let periods = periods::build_periods(scenario, summary);
         let mut report = Self {
             name: scenario.name.clone(),
             seed: scenario.seed,
@@ -133,6 +139,8 @@ impl Report {
             rotation_ms: summary.rotation.compute_percentiles(),
             impersonation: summary.impersonation,
             resources: ["hub", "node", "lab"].map(|kind| (kind, get_resources(kind))).into(),
+            growth: periods::compute_growth(&periods),
+            periods,
             expectations: Vec::new(),
             findings: summary.findings.clone(),
         };

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::Histogram;
 use super::phases::PhaseSummary;
+use super::{Histogram, PeakUsage};
 use crate::history::{Marker, Time};
 
 /// Keeps the report readable, and a summary small, when one fault causes thousands of findings.
@@ -67,6 +67,8 @@ pub struct Summary {
     pub rotation: Histogram,
     pub impersonation: Impersonation,
     pub resources: BTreeMap<String, ResourceTotals>,
+    /// By kind, then by the period's index.
+    pub period_usage: BTreeMap<String, BTreeMap<usize, PeakUsage>>,
     pub markers: BTreeSet<Marker>,
     /// By kind, then by timeline interval.
     pub alert_timeline: BTreeMap<String, BTreeMap<Time, u64>>,
@@ -176,7 +178,7 @@ impl Summary {
         }
         merge_fields!(self, other: checked, unchecked_message_count, alerts, traffic, recovery,
             notice_recovery, mailboxes, revocation, rotation, impersonation, resources,
-            alert_timeline, exemptions, phases);
+            alert_timeline, exemptions, phases, period_usage);
         Ok(())
     }
 

@@ -5,6 +5,7 @@ use std::fmt::{Display, Formatter, Result};
 
 use bytesize::ByteSize;
 
+use super::periods::build_period_table;
 use super::{Impersonation, Percentiles, Report};
 
 const PROMISE_SUBJECTS: [&str; 5] =
@@ -30,6 +31,7 @@ impl Report {
             self.build_exemption_table(),
             self.build_forgery_table(),
             self.build_resource_table(),
+            build_period_table(&self.periods),
         ];
         let tables = tables.into_iter().chain(self.build_phase_tables());
         tables.chain([self.build_expectation_table()]).filter(|table| table.len() > 1).collect()

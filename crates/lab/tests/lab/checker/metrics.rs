@@ -85,3 +85,27 @@ fn forgery_counts_as_accepted_after_revocation_over_2_s_after_the_call() {
         assert_eq!(report["impersonation"]["accepted_after_revocation"], expected_count);
     }
 }
+
+#[test]
+fn growth_compares_the_last_third_of_a_long_run_with_the_second() {
+    let build_samples = |seconds: Time| {
+        let (time, memory_bytes) = (seconds * SECOND, 1000);
+        let disk_bytes = if seconds < 80 { 300 } else { 450 };
+        Record::from(Resources {
+            time,
+            kind: "node".into(),
+            memory_bytes,
+            disk_bytes,
+            ..Default::default()
+        })
+    };
+    let mut records = Vec::from_iter((0..120).map(build_samples));
+    records.extend(build_delivery(15, 0));
+    assert_eq!(assert_passes(&records)["periods"], json!([]));
+
+    let report = check_text(&format_history(&records).replace("100s", "120s")).report;
+    assert_eq!(report["periods"][1]["start_seconds"], 10);
+    assert_eq!(report["periods"][1]["latency_ms"], build_percentiles(1, 2000.0, Some(2000.0)));
+    assert_eq!(report["periods"][8]["node"], json!({ "memory_bytes": 1000, "disk_bytes": 450 }));
+    assert_eq!(["node_memory", "node_disk"].map(|key| &report["growth"][key]), [1.0, 1.5]);
+}
