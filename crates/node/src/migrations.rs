@@ -30,6 +30,8 @@ pub const MIGRATIONS: &[Migration] = &[
     inbox_migrations::COPY_PRUNED_UNTIL,
     crate::contacts::MARK_INHERITED_LIST,
     crate::contacts::REQUEST_TOKEN_INVENTORY,
+    outbox_migrations::SHRINK_OUTCOMES,
+    inbox_migrations::SHRINK_RECORDS,
     transcript_migrations::CREATE_TRANSCRIPTS,
     transcript_migrations::SORT_UNREAD_UPDATES,
     transcript_migrations::APPEND_UNREAD_UPDATES,

@@ -15,6 +15,7 @@ mod inbox;
 mod outbox;
 mod paged_scan;
 mod services;
+mod stored_send;
 mod tasks;
 mod transport;
 mod usage;

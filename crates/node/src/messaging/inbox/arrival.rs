@@ -8,7 +8,7 @@ use zoweave_protocol::content::{Disposition, MessageContent, Rejection, TaskPart
 use zoweave_protocol::{EnvelopeHeader, Failure, FailureReason, Timestamp};
 
 use super::admission::{Admission, Capacity, exceeds_finished_share};
-use super::backlog::{Backlog, store_outcome};
+use super::backlog::Backlog;
 use super::logged_claims::{delete_superseded_import, may_have_lost_claim};
 use super::mailbox_barriers::MailboxBarriers;
 use super::pruning::{delete_record, may_have_been_skipped, may_have_pruned_first_send};
@@ -250,15 +250,13 @@ impl Recorder<'_> {
                 is_extended: false,
                 was_claimed_in_order: false,
                 link: link.with_predecessor(self.backlog.find_predecessor(services, key, link)),
-                sender_hub: accepted.sender.home,
+                sender_hub: self
+                    .backlog
+                    .assign_hub_number(services.store_mut(), accepted.sender.home),
                 follows_task_end: false,
             };
-            store_outcome(
-                services,
-                key,
-                accepted.content.task.filter(|_| !may_be_pruned),
-                finished,
-            );
+            let task = accepted.content.task.filter(|_| !may_be_pruned);
+            self.backlog.store_outcome(services, key, task, finished, accepted.sender.home);
         } else {
             let mut message = self.create_message(services, key, send, accepted);
             let link = message.link;

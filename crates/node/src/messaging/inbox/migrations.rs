@@ -1,4 +1,4 @@
-//! Converts the inbox's rows of store formats 1 and 2, one format at a time.
+//! Converts the inbox's rows of store formats 1 to 3, one format at a time.
 //!
 //! A store's run time starts at its wall time, so the old expiry indexes stay as they are.
 
@@ -14,6 +14,7 @@ use super::backlog::build_finished_account;
 use super::dead_letters::RETENTION;
 use super::pruning::{MIGRATED_BUCKET, add_to_bucket};
 use super::send_comparison::RecordedSend;
+use super::stored_record::HubNumber;
 use super::tables::{
     AcceptedCopy, DEAD_LETTER_EXPIRY, DEAD_LETTERS, FINISHED, FinishedMessage, InboxKey,
     InboxMessage, Lease, Link, PRUNED_UNTIL, State, StoredDeadLetter, TASK_RESULT_EXPIRY,
@@ -30,6 +31,7 @@ const OLD_DEAD_LETTERS: Table<InboxKey, (FailureReason, Timestamp, OldMessage)> 
 const FORMAT_2_UNFINISHED: Table<InboxKey, Format2Message> =
     Table::new(table_ids::INBOX_UNFINISHED);
 const FORMAT_2_FINISHED: Table<InboxKey, Format2Record> = Table::new(table_ids::INBOX_FINISHED);
+const FORMAT_3_FINISHED: Table<InboxKey, Format3Record> = Table::new(table_ids::INBOX_FINISHED);
 /// The two times are `failed_at` and `retained_until`.
 const FORMAT_2_DEAD_LETTERS: Table<
     InboxKey,
@@ -101,7 +103,7 @@ pub const ADD_FINISHED_IDENTITIES: Migration = Migration {
     name: "inbox_finished_identities",
     run_batch: |batch| {
         batch.rewrite_rows(&FORMAT_2_FINISHED, |store, key, old| {
-            let finished = FinishedMessage {
+            let finished = Format3Record {
                 result: old.result,
                 send: RecordedSend::new(None, old.expires_at),
                 release_count: 0,
@@ -113,6 +115,29 @@ pub const ADD_FINISHED_IDENTITIES: Migration = Migration {
                 link: convert_link(old.link),
                 sender_hub: old.sender_hub,
                 follows_task_end: false,
+            };
+            store.put(&FORMAT_3_FINISHED, &key, &finished);
+        })
+    },
+};
+
+pub const SHRINK_RECORDS: Migration = Migration {
+    format_version: 4,
+    name: "shrink_records",
+    run_batch: |batch| {
+        batch.rewrite_rows(&FORMAT_3_FINISHED, |store, key, old| {
+            let finished = FinishedMessage {
+                result: old.result,
+                send: old.send,
+                release_count: old.release_count,
+                expires_at: old.expires_at,
+                retained_until: old.retained_until,
+                recipient_sequence_number: old.recipient_sequence_number,
+                is_extended: old.is_extended,
+                was_claimed_in_order: old.was_claimed_in_order,
+                link: old.link,
+                follows_task_end: old.follows_task_end,
+                sender_hub: HubNumber::assign(store, old.sender_hub),
             };
             store.put(&FINISHED, &key, &finished);
         })
@@ -202,6 +227,21 @@ struct Format2Record {
     recipient_sequence_number: u32,
     is_extended: bool,
     link: Format2Link,
+    sender_hub: HubId,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Format3Record {
+    result: Result<(), Failure>,
+    send: RecordedSend,
+    release_count: u8,
+    expires_at: Timestamp,
+    retained_until: Timestamp,
+    recipient_sequence_number: u32,
+    is_extended: bool,
+    was_claimed_in_order: bool,
+    link: Link,
+    follows_task_end: bool,
     sender_hub: HubId,
 }
 

@@ -159,6 +159,7 @@ fn compute_bucket(InboxKey { agent, sender, .. }: InboxKey) -> u32 {
 }
 
 pub(super) fn delete_record(store: &mut Store, key: InboxKey, finished: &FinishedMessage) {
-    store.release_account(&build_finished_account(finished.sender_hub, key.sender), 0);
+    let Some(hub) = finished.sender_hub.read_hub(store) else { return };
+    store.release_account(&build_finished_account(hub, key.sender), 0);
     store.delete(&FINISHED, &key);
 }

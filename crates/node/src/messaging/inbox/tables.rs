@@ -15,6 +15,7 @@ use zoweave_runtime::store::{Key, MAX_SMALL_ITEM_BYTES, StoreError};
 use zoweave_runtime::{Store, Table};
 
 use super::send_comparison::RecordedSend;
+use super::stored_record::{HubNumber, StoredRecord};
 use crate::messaging::tasks::{TaskKey, count_restarts};
 use crate::table_ids;
 
@@ -208,7 +209,8 @@ pub(super) struct StoredBody {
     pub body: MessageBody,
 }
 
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "StoredRecord", into = "StoredRecord")]
 pub(super) struct FinishedMessage {
     pub result: Result<(), Failure>,
     pub send: RecordedSend,
@@ -226,7 +228,7 @@ pub(super) struct FinishedMessage {
     /// The message has failed after this side's application ended its task.
     pub follows_task_end: bool,
     /// The hub whose account is charged.
-    pub sender_hub: HubId,
+    pub sender_hub: HubNumber,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

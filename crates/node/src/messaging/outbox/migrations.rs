@@ -1,4 +1,4 @@
-//! Rewrites the outbox's rows of store formats 1 and 2.
+//! Rewrites the outbox's rows of store formats 1 to 3.
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::content::TaskPart;
@@ -11,7 +11,7 @@ use zoweave_runtime::store::Migration;
 
 use super::accounts::build_outcome_account;
 use super::expiration::MIN_OUTCOME_RETENTION;
-use super::tables::OutboxKey;
+use super::tables::{FINISHED, FinishedMessage, OutboxKey};
 use crate::table_ids;
 
 const OLD_PENDING: Table<OutboxKey, OldPendingMessage> = Table::new(table_ids::OUTBOX_PENDING);
@@ -79,6 +79,27 @@ pub const ADD_OUTCOME_IDENTITIES: Migration = Migration {
     run_batch: |batch| {
         batch.rewrite_rows(&EXTENDED_FINISHED, |store, key, (old, retained_until)| {
             store.put(&IDENTIFIED_FINISHED, &key, &(old, retained_until, None));
+        })
+    },
+};
+
+pub const SHRINK_OUTCOMES: Migration = Migration {
+    format_version: 4,
+    name: "shrink_outcomes",
+    run_batch: |batch| {
+        batch.rewrite_rows(&IDENTIFIED_FINISHED, |store, key, (old, retained_until, send)| {
+            let (result, recipient, expires_at, finished_at, fingerprint, task) = old;
+            let finished = FinishedMessage {
+                result,
+                recipient,
+                expires_at,
+                finished_at,
+                fingerprint,
+                task,
+                retained_until,
+                send,
+            };
+            store.put(&FINISHED, &key, &finished);
         })
     },
 };

@@ -20,6 +20,7 @@ mod outcomes;
 mod prepared_send;
 mod resealing;
 mod resend;
+mod stored_outcome;
 mod stream;
 mod submit;
 mod tables;

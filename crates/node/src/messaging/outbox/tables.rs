@@ -11,6 +11,7 @@ use zoweave_protocol::{
 use zoweave_runtime::{Store, Table};
 
 use super::expiration::MIN_OUTCOME_RETENTION;
+use super::stored_outcome::StoredOutcome;
 use super::stream::StreamKey;
 use crate::messaging::expiry::ExpiryTime;
 use crate::messaging::tasks::{TaskKey, has_other_request};
@@ -92,7 +93,8 @@ pub(super) struct ExpiryCutoff {
     pub end_position: u64,
 }
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(from = "StoredOutcome", into = "StoredOutcome")]
 pub(super) struct FinishedMessage {
     pub result: Result<(), Failure>,
     pub recipient: AgentId,

@@ -17,7 +17,7 @@ mod transcripts;
 use std::collections::BTreeSet;
 
 use zoweave_protocol::collections::HashMap;
-use zoweave_protocol::{AgentId, FailureReason, Instant, MessageId, Name};
+use zoweave_protocol::{AgentId, FailureReason, HubId, Instant, MessageId, Name};
 use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::{Store, Timers};
 
@@ -26,7 +26,7 @@ pub(super) use self::accounts::{
     build_unverified_account, exceeds_retention_quota,
 };
 use self::gaps::Gaps;
-pub(super) use self::outcomes::store_outcome;
+
 use self::streams::Streams;
 use self::task_routes::TaskRoutes;
 pub(super) use self::task_routes::UpdateStatus;
@@ -37,6 +37,7 @@ use super::dispatch::Consumers;
 use super::expiry::MessageExpiry;
 use super::resealing_timers::ResealingTimers;
 use super::sender_checks::PendingChecks;
+use super::stored_record::HubNumber;
 use super::tables::{
     ABANDONED_BELOW, AcceptedCopy, BODIES, InboxKey, InboxMessage, Lease, State, StoredBody,
     UNFINISHED, delete_body,
@@ -70,6 +71,8 @@ pub(super) struct Backlog {
     /// The rows of [`ABANDONED_BELOW`].
     abandoned_below: HashMap<AgentId, u64>,
     next_body_number: u64,
+    /// The results of [`HubNumber::assign`] so far.
+    hub_numbers: HashMap<HubId, HubNumber>,
 }
 
 impl Backlog {
@@ -97,6 +100,7 @@ impl Backlog {
             retried_messages: BTreeSet::new(),
             abandoned_below,
             next_body_number,
+            hub_numbers: HashMap::default(),
         };
         backlog.load_task_owners(store);
         let mut scan = PagedScan::new(..);

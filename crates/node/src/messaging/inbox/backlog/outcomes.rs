@@ -4,7 +4,8 @@
 
 use zoweave_protocol::content::TaskPart;
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::{AgentId, Failure, FailureReason};
+use zoweave_protocol::{AgentId, Failure, FailureReason, HubId};
+use zoweave_runtime::Store;
 
 use super::files::find_file_failure;
 use super::{Backlog, build_finished_account};
@@ -13,6 +14,7 @@ use crate::messaging::inbox::dead_letters::{has_dead_letter, may_be_lost, withdr
 use crate::messaging::inbox::logged_claims::may_have_lost_claim;
 use crate::messaging::inbox::receipts::queue_outcome;
 use crate::messaging::inbox::sender_checks::is_blocked;
+use crate::messaging::inbox::stored_record::HubNumber;
 use crate::messaging::inbox::tables::{
     FINISHED, FinishedMessage, InboxKey, InboxMessage, UNCHECKED_RETRIES, UNFINISHED,
 };
@@ -189,39 +191,43 @@ impl Backlog {
                 is_extended: message.is_extended,
                 was_claimed_in_order,
                 link: message.link,
-                sender_hub: message.copy.sender_hub,
+                sender_hub: self.assign_hub_number(services.store_mut(), message.copy.sender_hub),
                 follows_task_end: false,
             };
-            store_outcome(services, key, message.copy.task, finished);
+            self.store_outcome(services, key, message.copy.task, finished, message.copy.sender_hub);
         }
         self.gaps.notify_successors(key);
         self.handle_finished_task_message(services, key, message);
     }
-}
 
-/// Writes the deduplication record and queues the receipt. A failure can end the message's task.
-pub fn store_outcome(
-    services: &mut Services,
-    key: InboxKey,
-    task: Option<TaskPart>,
-    mut finished: FinishedMessage,
-) {
-    let task = task_effects::filter_current_task(services, key, task, finished.send);
-    finished.follows_task_end = finished.result.is_err()
-        && task.is_some_and(|part| task_effects::is_ended_by_application(services, key, part));
-    services
-        .store_mut()
-        .charge_account(&build_finished_account(finished.sender_hub, key.sender), 0);
-    services.store_mut().put(&FINISHED, &key, &finished);
-    queue_outcome(services, key, finished);
-    if let (Some(part), Err(failure)) = (task, finished.result) {
-        let task_key = key.to_task_stream(part).key();
-        services.tasks.handle_receive_failure(
-            services.context,
-            task_key,
-            key.sender,
-            failure.reason,
-        );
+    pub fn assign_hub_number(&mut self, store: &mut Store, hub: HubId) -> HubNumber {
+        *self.hub_numbers.entry(hub).or_insert_with(|| HubNumber::assign(store, hub))
+    }
+
+    /// Writes the deduplication record and queues the receipt. A failure can end the message's task.
+    pub fn store_outcome(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        task: Option<TaskPart>,
+        mut finished: FinishedMessage,
+        sender_hub: HubId,
+    ) {
+        let task = task_effects::filter_current_task(services, key, task, finished.send);
+        finished.follows_task_end = finished.result.is_err()
+            && task.is_some_and(|part| task_effects::is_ended_by_application(services, key, part));
+        services.store_mut().charge_account(&build_finished_account(sender_hub, key.sender), 0);
+        services.store_mut().put(&FINISHED, &key, &finished);
+        queue_outcome(services, key, finished);
+        if let (Some(part), Err(failure)) = (task, finished.result) {
+            let task_key = key.to_task_stream(part).key();
+            services.tasks.handle_receive_failure(
+                services.context,
+                task_key,
+                key.sender,
+                failure.reason,
+            );
+        }
     }
 }
 
