@@ -27,6 +27,8 @@ use crate::{Event, Reply};
 
 /// Above the most claims that one consumer may hold, so that a fast consumer never waits for the hub.
 const DEFAULT_INBOX_CAPACITY: u64 = 32_768;
+/// Their entries take about 3 MiB.
+const DEFAULT_MAX_INDEXED_RECORD_COUNT: u64 = 65_536;
 
 pub(crate) const DEFAULT_FILE_QUOTA_BYTES: u64 = 256 << 30;
 
@@ -47,6 +49,8 @@ pub struct NodeConfig {
     pub inbox_capacity: u64,
     /// The total size of the stored files that one agent has uploaded, or that one peer has sent.
     pub file_quota_bytes: u64,
+    /// Beyond this many finished messages in the inbox or the outbox, new ones get no expiry index entry.
+    pub max_indexed_record_count: u64,
     /// What the process announces. Only simulations of other releases change it.
     pub capabilities: Capabilities,
     /// Set if the process is the active one of several replicas.
@@ -72,6 +76,7 @@ impl NodeConfig {
             agents_per_link: NonZeroUsize::MAX,
             inbox_capacity: DEFAULT_INBOX_CAPACITY,
             file_quota_bytes: DEFAULT_FILE_QUOTA_BYTES,
+            max_indexed_record_count: DEFAULT_MAX_INDEXED_RECORD_COUNT,
             capabilities: Capabilities::SUPPORTED,
             active_term: None,
             replica: None,

@@ -48,7 +48,7 @@ impl Add<Duration> for ExpiryTime {
     }
 }
 
-/// Entries are never cancelled. The owner checks its own row when a deadline passes.
+/// An entry need not be removed. The owner checks its own row when a deadline passes.
 pub(super) struct ExpiryIndex<K: 'static> {
     table: &'static Table<(Timestamp, K), ()>,
     min_key: K,
@@ -85,6 +85,11 @@ impl<K: Key + Copy> ExpiryIndex<K> {
     pub fn insert_urgent(&mut self, store: &mut Store, deadline: Timestamp, key: K) {
         self.insert(store, deadline, key);
         self.urgent_from = Some(self.urgent_from.unwrap_or(deadline).min(deadline));
+    }
+
+    /// `earliest_deadline` remains a lower bound.
+    pub fn remove(&self, store: &mut Store, deadline: Timestamp, key: K) {
+        store.delete(self.table, &(deadline, key));
     }
 
     /// Makes all stored deadlines urgent, since their rows do not say which are.

@@ -14,6 +14,7 @@ mod files;
 mod inbox;
 mod outbox;
 mod paged_scan;
+mod retention_scan;
 mod services;
 mod stored_send;
 mod tasks;

@@ -50,6 +50,8 @@ const MAX_PROBES_PER_WAIT: usize = 4;
 const MAX_DEFERRED_ACTION_COUNT: usize = 2;
 /// The multiples of this seed run the real store, which is slower than an ordered map.
 const REAL_STORE_SEED_INTERVAL: u64 = 8;
+/// With the multiples of this seed, nodes delete their records as they do in a large store.
+const RETENTION_SCAN_SEED_INTERVAL: u64 = 5;
 /// With the multiples of this seed, hubs dial on demand, as they do in a large federation.
 const COLD_LINK_SEED_INTERVAL: u64 = 3;
 /// A run with more events than this is in a livelock.
@@ -130,6 +132,11 @@ impl Driver {
             if seed.is_multiple_of(COLD_LINK_SEED_INTERVAL) {
                 config.warm_link_count = 0;
             }
+        }
+        for node in (0..simulation.node_count())
+            .filter(|_| seed.is_multiple_of(RETENTION_SCAN_SEED_INTERVAL))
+        {
+            simulation.node_config_mut(node).max_indexed_record_count = 0;
         }
         simulation.event_budget = MAX_EVENT_COUNT;
         simulation.world.print_trace(format_args!("{profile:?}"));

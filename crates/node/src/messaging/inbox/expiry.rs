@@ -11,8 +11,12 @@ use zoweave_protocol::{AgentId, Instant, Timestamp};
 use zoweave_runtime::Store;
 use zoweave_runtime::scheduling::{Cost, Job};
 
-use super::tables::{EXPIRY, InboxKey, InboxMessage, UNFINISHED};
-use crate::messaging::expiry::ExpiryIndex;
+use super::backlog::build_finished_root;
+use super::tables::{
+    EXPIRY, FINISHED, FinishedMessage, InboxKey, InboxMessage, RETENTION_SCAN, UNFINISHED,
+};
+use crate::messaging::expiry::{ExpiryIndex, ExpiryTime};
+use crate::messaging::retention_scan::RetentionScan;
 use crate::messaging::services::Services;
 
 const JOB: Job = Job("inbox downtime expiry");
@@ -29,6 +33,7 @@ const MIN_SHARED_CHECK_DELAY: Duration = Duration::from_hours(1);
 pub(super) struct MessageExpiry {
     index: ExpiryIndex<InboxKey>,
     downtime: DowntimeExpiry,
+    pub retention_scan: RetentionScan<InboxKey, FinishedMessage>,
 }
 
 #[derive(Default)]
@@ -45,7 +50,9 @@ struct DowntimeExpiry {
 impl MessageExpiry {
     pub fn load(store: &Store) -> Self {
         let index = ExpiryIndex::load(store, &EXPIRY, InboxKey::first_of(AgentId::MIN));
-        Self { index: index.with_urgency(), downtime: DowntimeExpiry::default() }
+        let retention_scan =
+            RetentionScan::load(store, &FINISHED, &RETENTION_SCAN, build_finished_root());
+        Self { index: index.with_urgency(), downtime: DowntimeExpiry::default(), retention_scan }
     }
 
     pub fn add_loaded_message(&mut self, message: &InboxMessage) {
@@ -55,14 +62,31 @@ impl MessageExpiry {
     /// Checks the message as soon as the steady time reaches `time`. A distant check first comes up to
     /// [`SHARED_CHECK_PERIOD_MS`] early, and its owner repeats it.
     pub fn schedule_check(&mut self, services: &mut Services, time: Timestamp, key: InboxKey) {
-        let io = &mut services.context.io;
-        let mut run_time = io.clock.convert_to_run_time(time);
-        if run_time >= io.clock.run_time() + MIN_SHARED_CHECK_DELAY {
-            // Each agent has its own phase, so that the checks of all do not come at once.
-            let phase = u64::from(u16::from_be_bytes([key.agent.0[0], key.agent.0[1]]));
-            run_time.0 -= (run_time.0 + phase) % SHARED_CHECK_PERIOD_MS;
+        let clock = &services.context.io.clock;
+        let run_time = round_check_time(clock.convert_to_run_time(time), clock.run_time(), key);
+        self.index.insert_urgent(services.store_mut(), run_time, key);
+    }
+
+    /// Leaves a new record to the retention scan if there are many, and removes the check that was scheduled
+    /// at its message's `arrival`. If the expiry has changed since, that entry stays and does no harm.
+    pub fn handle_new_record(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        record: &FinishedMessage,
+        arrival: ExpiryTime,
+    ) {
+        if self.retention_scan.try_add_record(services.context, record.retained_until) {
+            let run_time = arrival.run_time + record.expires_at.duration_since(arrival.wall);
+            // The steady time can be a millisecond behind the wall time.
+            let mut times = (0..2).map(|delay_ms| {
+                round_check_time(Timestamp(run_time.0 + delay_ms), arrival.run_time, key)
+            });
+            if let Some(time) = times.find(|time| services.store().contains(&EXPIRY, &(*time, key)))
+            {
+                self.index.remove(services.store_mut(), time, key);
+            }
         }
-        self.index.insert_urgent(&mut io.store, run_time, key);
     }
 
     /// Checks the message again at `run_time`, or with a later batch.
@@ -97,7 +121,12 @@ impl MessageExpiry {
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
-        self.index.next_timeout().into_iter().chain(self.downtime.next_scan_at).min()
+        let timeouts = [
+            self.index.next_timeout(),
+            self.downtime.next_scan_at,
+            self.retention_scan.next_timeout(),
+        ];
+        timeouts.into_iter().flatten().min()
     }
 
     fn reindex_loaded_messages(&mut self, services: &mut Services) {
@@ -130,6 +159,15 @@ impl MessageExpiry {
         state.next_scan_at =
             state.next_expiry.map(|time| io.now.monotonic + time.duration_since(now));
     }
+}
+
+fn round_check_time(mut run_time: Timestamp, now: Timestamp, key: InboxKey) -> Timestamp {
+    if run_time >= now + MIN_SHARED_CHECK_DELAY {
+        // Each agent has its own phase, so that the checks of all do not come at once.
+        let phase = u64::from(u16::from_be_bytes([key.agent.0[0], key.agent.0[1]]));
+        run_time.0 -= (run_time.0 + phase) % SHARED_CHECK_PERIOD_MS;
+    }
+    run_time
 }
 
 impl DowntimeExpiry {

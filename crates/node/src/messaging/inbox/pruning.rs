@@ -42,6 +42,10 @@ impl Pruner {
                 backlog.expiry.repeat_check(services.store_mut(), next_check_at, key);
             }
         }
+        backlog
+            .expiry
+            .retention_scan
+            .flush(services, |services, key, record| self.prune_record(services, key, record));
         if self.pruned_until > previous {
             services.store_mut().put(&PRUNED_UNTIL, &(), &self.pruned_until);
         }
@@ -71,6 +75,16 @@ impl Pruner {
             backlog.fail_message(services, key, message, reason);
         }
         let finished = services.store().get(&FINISHED, &key)?;
+        self.prune_record(services, key, finished)
+    }
+
+    fn prune_record(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        finished: FinishedMessage,
+    ) -> Option<Timestamp> {
+        let clock = &services.context.io.clock;
         let expires_at = finished.expires_at.max(finished.send.replaced_until);
         // Until then, a sender whose clock is behind can still accept a timely retry.
         let last_retry_at = expires_at + services.context.config.settings.max_clock_skew;

@@ -16,6 +16,7 @@ use zoweave_runtime::{Store, Table};
 
 use super::send_comparison::RecordedSend;
 use super::stored_record::{HubNumber, StoredRecord};
+use crate::messaging::retention_scan::ScanState;
 use crate::messaging::tasks::{TaskKey, count_restarts};
 use crate::table_ids;
 
@@ -29,6 +30,7 @@ pub(super) const LATER_NOTICES: Table<u64, Bytes> = Table::new(table_ids::INBOX_
 pub(super) const FINISHED: Table<InboxKey, FinishedMessage> = Table::new(table_ids::INBOX_FINISHED);
 /// Like all expiry indexes of the inbox, it is in run time.
 pub(super) const EXPIRY: Table<(Timestamp, InboxKey), ()> = Table::new(table_ids::INBOX_EXPIRY);
+pub(super) const RETENTION_SCAN: Table<(), ScanState> = Table::new(table_ids::INBOX_RETENTION_SCAN);
 /// The latest `expires_at` of any pruned deduplication record.
 pub(super) const PRUNED_UNTIL: Table<(), Timestamp> = Table::new(table_ids::INBOX_PRUNED_UNTIL);
 /// The same for each hash bucket of pairs of agents.

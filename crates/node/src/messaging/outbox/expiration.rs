@@ -129,6 +129,7 @@ impl Outbox {
         for key in keys {
             self.expire_message(services, key);
         }
+        self.retention_scan.flush(services, prune_outcome);
         if self.streams.is_empty() {
             self.expiry.clear_urgency();
             self.run_time_expiry.clear_urgency();
@@ -187,6 +188,23 @@ pub fn is_id_reused_after(store: &Store, key: OutboxKey, expires_at: Timestamp) 
         None => store.get(&FINISHED, &key).and_then(|finished| finished.send),
     };
     send.is_some_and(|send| send.accepted_at >= expires_at)
+}
+
+/// Deletes an outcome whose time has passed on both clocks, or returns the run time of its next check.
+fn prune_outcome(
+    services: &mut Services,
+    key: OutboxKey,
+    finished: FinishedMessage,
+) -> Option<Timestamp> {
+    let clock = &services.context.io.clock;
+    let deadline = finished
+        .retained_until
+        .max(clock.convert_to_run_time(finished.expires_at + EXPIRY_GRACE_PERIOD));
+    if deadline > clock.run_time() {
+        return Some(deadline);
+    }
+    delete_outcome(services.store_mut(), key, &finished);
+    None
 }
 
 pub(super) fn delete_outcome(store: &mut Store, key: OutboxKey, finished: &FinishedMessage) {

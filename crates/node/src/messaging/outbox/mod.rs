@@ -52,14 +52,15 @@ use self::stream::{StreamKey, Streams};
 pub(super) use self::submit::{Submission, create_message_id};
 pub(super) use self::tables::OutboxKey;
 use self::tables::{
-    BODIES, EXPIRY, EXPIRY_CUTOFFS, ExpiryCutoff, FINISHED, PENDING, PendingMessage,
-    QUEUE_TAG_SECRET, RUN_TIME_EXPIRY,
+    BODIES, EXPIRY, EXPIRY_CUTOFFS, ExpiryCutoff, FINISHED, FinishedMessage, PENDING,
+    PendingMessage, QUEUE_TAG_SECRET, RETENTION_SCAN, RUN_TIME_EXPIRY,
 };
 pub(super) use self::task_output::find_unread_task;
 use self::withdrawals::Withdrawals;
 use super::expiry::ExpiryIndex;
 use super::files::BodyKey;
 use super::paged_scan::PagedScan;
+use super::retention_scan::RetentionScan;
 use super::services::Services;
 use super::transport::Transmitter;
 use super::usage::Usage;
@@ -78,6 +79,7 @@ pub(super) struct Outbox {
     is_stopping: bool,
     expiry: ExpiryIndex<OutboxKey>,
     run_time_expiry: ExpiryIndex<OutboxKey>,
+    retention_scan: RetentionScan<OutboxKey, FinishedMessage>,
     cutoffs: Vec<ExpiryCutoff>,
     /// Set while the scan of `expiry` is behind.
     next_gap_at: Option<Instant>,
@@ -144,6 +146,12 @@ impl Outbox {
             is_stopping: false,
             expiry: load_index(&EXPIRY),
             run_time_expiry: load_index(&RUN_TIME_EXPIRY),
+            retention_scan: RetentionScan::load(
+                store,
+                &FINISHED,
+                &RETENTION_SCAN,
+                build_outcome_account(),
+            ),
             cutoffs,
             next_gap_at: None,
             clock_correction,
@@ -216,6 +224,7 @@ impl Outbox {
         let timeouts = [
             self.expiry.next_timeout(),
             self.run_time_expiry.next_timeout(),
+            self.retention_scan.next_timeout(),
             self.waiters.next_deadline(),
             self.stream_timers.next(),
             self.resealing.timers.next(),
@@ -281,6 +290,9 @@ impl Outbox {
             .files
             .remove_reference(services.context, BodyKey::Outbox { position: message.position });
         services.store_mut().put(&FINISHED, &key, &finished);
+        if self.retention_scan.try_add_record(services.context, finished.retained_until) {
+            self.expiry.remove(services.store_mut(), message.deadline().wall, key);
+        }
 
         if let Some(name) = services.get_agent_name(agent) {
             let outcome = MessageRecord::Finished(finished).to_outcome(name, id);

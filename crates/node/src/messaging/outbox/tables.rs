@@ -14,6 +14,7 @@ use super::expiration::MIN_OUTCOME_RETENTION;
 use super::stored_outcome::StoredOutcome;
 use super::stream::StreamKey;
 use crate::messaging::expiry::ExpiryTime;
+use crate::messaging::retention_scan::ScanState;
 use crate::messaging::tasks::{TaskKey, has_other_request};
 use crate::table_ids;
 
@@ -29,6 +30,8 @@ pub(super) const EXPIRY: Table<(Timestamp, OutboxKey), ()> = Table::new(table_id
 /// Has an entry only where the one in [`EXPIRY`] is too late for a message or too early for its outcome.
 pub(super) const RUN_TIME_EXPIRY: Table<(Timestamp, OutboxKey), ()> =
     Table::new(table_ids::OUTBOX_RUN_TIME_EXPIRY);
+pub(super) const RETENTION_SCAN: Table<(), ScanState> =
+    Table::new(table_ids::OUTBOX_RETENTION_SCAN);
 pub(super) const EXPIRY_CUTOFFS: Table<(), Vec<ExpiryCutoff>> =
     Table::new(table_ids::OUTBOX_EXPIRY_CUTOFFS);
 pub(super) const QUEUE_TAG_SECRET: Table<(), [u8; 32]> =

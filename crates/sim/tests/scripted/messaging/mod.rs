@@ -23,6 +23,7 @@ mod resend;
 mod resource_properties;
 mod restore;
 mod restored_senders;
+mod retention_scan;
 mod reused_keys;
 mod reused_task_ids;
 mod send_identity;

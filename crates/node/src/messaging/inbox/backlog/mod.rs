@@ -22,8 +22,8 @@ use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::{Store, Timers};
 
 pub(super) use self::accounts::{
-    Accounts, QueueKey, build_finished_account, build_read_updates_account, build_results_account,
-    build_unverified_account, exceeds_retention_quota,
+    Accounts, QueueKey, build_finished_account, build_finished_root, build_read_updates_account,
+    build_results_account, build_unverified_account, exceeds_retention_quota,
 };
 use self::gaps::Gaps;
 

@@ -9,6 +9,7 @@ use zoweave_runtime::Store;
 
 use super::files::find_file_failure;
 use super::{Backlog, build_finished_account};
+use crate::messaging::expiry::ExpiryTime;
 use crate::messaging::inbox::claim_markers::{find_lost_failure, is_still_released};
 use crate::messaging::inbox::dead_letters::{has_dead_letter, may_be_lost, withdraw_dead_letter};
 use crate::messaging::inbox::logged_claims::may_have_lost_claim;
@@ -195,6 +196,9 @@ impl Backlog {
                 follows_task_end: false,
             };
             self.store_outcome(services, key, message.copy.task, finished, message.copy.sender_hub);
+            let run_time = message.arrival_run_time.unwrap_or_default();
+            let arrival = ExpiryTime { wall: message.copy.accepted_at, run_time };
+            self.expiry.handle_new_record(services, key, &finished, arrival);
         }
         self.gaps.notify_successors(key);
         self.handle_finished_task_message(services, key, message);
@@ -218,6 +222,7 @@ impl Backlog {
             && task.is_some_and(|part| task_effects::is_ended_by_application(services, key, part));
         services.store_mut().charge_account(&build_finished_account(sender_hub, key.sender), 0);
         services.store_mut().put(&FINISHED, &key, &finished);
+
         queue_outcome(services, key, finished);
         if let (Some(part), Err(failure)) = (task, finished.result) {
             let task_key = key.to_task_stream(part).key();
