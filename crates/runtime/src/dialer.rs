@@ -31,6 +31,11 @@ const TRANSFER_STALL_DELAYS: RangeInclusive<Duration> =
     Duration::from_secs(1)..=Duration::from_secs(32);
 /// That delay is reset after this long without such a stall.
 const TRANSFER_BACKOFF_LIFETIME: Duration = Duration::from_mins(10);
+/// A link that has recovered from a stall by itself gets twice that stall's duration, up to this, before
+/// the next stall starts a race. Its cause was probably a process that lacks CPU time, to which handshakes and a
+/// change of the link would only add work.
+const MAX_RECOVERY_DELAY: Duration = Duration::from_secs(8);
+const RECOVERY_DELAY_LIFETIME: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Route {
@@ -55,6 +60,9 @@ pub struct Dialer {
     /// The route of the link in use.
     route: Option<Route>,
     is_stalled: bool,
+    stalled_at: Instant,
+    recovery_delay: Duration,
+    recovery_delay_expires_at: Instant,
     is_refused: bool,
     /// Whether the last link that opened is a tunnel.
     was_tunneled: bool,
@@ -218,16 +226,20 @@ impl Dialer {
                 if self.route.is_some() && !self.is_stalled =>
             {
                 let now = io.now.monotonic;
-                (self.is_stalled, self.next_attempt_at) = (true, Some(now));
+                if self.recovery_delay_expires_at <= now {
+                    self.recovery_delay = Duration::ZERO;
+                }
+                (self.is_stalled, self.stalled_at) = (true, now);
+                let mut delay = self.recovery_delay;
                 self.is_transfer_at_risk = status == LinkStatus::StalledInTransfer;
                 if self.is_transfer_at_risk {
                     if self.transfer_backoff_expires_at <= now {
                         self.transfer_backoff.reset();
                     }
                     self.transfer_backoff_expires_at = now + TRANSFER_BACKOFF_LIFETIME;
-                    self.next_attempt_at =
-                        Some(now + self.transfer_backoff.compute_delay(TRANSFER_STALL_DELAYS));
+                    delay = delay.max(self.transfer_backoff.compute_delay(TRANSFER_STALL_DELAYS));
                 }
+                self.next_attempt_at = Some(now + delay);
                 if let Some(Route::Tunnel { transit_hub }) = self.route {
                     *self.failure_counts.entry(transit_hub).or_default() += 1;
                 }
@@ -236,6 +248,9 @@ impl Dialer {
             LinkStatus::Responsive { round_trip } => {
                 self.round_trip = Some(round_trip);
                 if self.is_stalled {
+                    let delay = 2 * io.now.monotonic.duration_since(self.stalled_at);
+                    self.recovery_delay = delay.clamp(self.recovery_delay, MAX_RECOVERY_DELAY);
+                    self.recovery_delay_expires_at = io.now.monotonic + RECOVERY_DELAY_LIFETIME;
                     self.cancel_attempts(io);
                     self.schedule_attempt(io);
                 }

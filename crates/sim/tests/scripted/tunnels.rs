@@ -1,12 +1,16 @@
 //! Hubs and nodes route around a broken path, and transit hubs forward only what they should.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use zoweave_protocol::federation::FederationChange;
 use zoweave_protocol::wire::session::ProcessProof;
 use zoweave_protocol::wire::{SessionFrame, TunnelFrame};
 use zoweave_protocol::{Frame, HubId, InvitationId, Ticket};
-use zoweave_sim::{Agent, Host, Observation, Options, PathFault, Simulation, StopKind};
+use zoweave_sim::{
+    Agent, FrameAction, Host, Observation, Options, PathFault, Simulation, StopKind,
+};
 
 use crate::federation_changes::publish_change;
 
@@ -89,6 +93,33 @@ fn each_link_avoids_each_kind_of_broken_path_until_it_is_repaired() {
             );
         }
     }
+}
+
+#[test]
+fn hub_that_pauses_repeatedly_gets_no_further_handshakes_through_tunnels() {
+    let mut fixture = Fixture::start(0);
+    fixture.simulation.prevent_failover();
+    let request_count = Rc::new(Cell::new(0));
+    let filter_count = request_count.clone();
+    let pause_hub = |fixture: &mut Fixture| {
+        fixture.simulation.pause_host(Host::Hub(0));
+        let message = fixture.simulation.send_message(&fixture.alice, &fixture.bob, "hello");
+        fixture.simulation.run_for(3 * SECOND / 2);
+        fixture.simulation.resume_host(Host::Hub(0));
+        fixture.simulation.assert_delivered(message);
+    };
+    pause_hub(&mut fixture);
+    fixture.simulation.set_frame_filter(move |sender, _, frame| {
+        let is_request = matches!(frame, Frame::Tunnel(TunnelFrame::Open { .. }));
+        filter_count.set(filter_count.get() + usize::from(is_request && sender == Host::Node(0)));
+        FrameAction::Deliver
+    });
+    (0..5).for_each(|_| pause_hub(&mut fixture));
+    assert_eq!(request_count.get(), 0);
+
+    fixture.simulation.run_for(31 * SECOND);
+    pause_hub(&mut fixture);
+    assert!(request_count.get() > 0);
 }
 
 #[test]
