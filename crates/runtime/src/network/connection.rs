@@ -36,8 +36,11 @@ const KEEPALIVE_GROUP_SPACING: Duration = Duration::from_millis(20);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The size of one socket read or write.
 pub const IO_BYTES: usize = 64 << 10;
-/// An authenticated link stops reading when this much of its input waits for the machine.
+/// An authenticated link stops reading when this much of its control input waits for the machine.
 const MAX_UNHANDLED_BYTES: usize = 1 << 20;
+/// The same for envelopes. It exceeds what their windows let queue, since a pause also stops the
+/// control frames behind them.
+const MAX_UNHANDLED_BULK_BYTES: usize = 20 << 20;
 /// A link lets the machine and other links run after this much, which takes about a millisecond.
 const MAX_TURN_BYTES: usize = 1 << 20;
 /// Charged on top of each event's encoded size, so that tiny frames are bounded too.
@@ -261,7 +264,8 @@ impl Connection {
             ));
         }
         state.is_read_paused = is_oversized
-            || state.unhandled_bytes >= max_unhandled_bytes
+            || state.unhandled_bytes - state.unhandled_bulk_bytes >= max_unhandled_bytes
+            || state.unhandled_bulk_bytes >= MAX_UNHANDLED_BULK_BYTES
             || state.has_throttled_events();
         self.monitor.liveness = state.liveness;
         if state.is_read_paused {

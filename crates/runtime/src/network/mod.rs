@@ -80,8 +80,8 @@ pub(crate) struct Network {
     closing_tasks: VecDeque<AbortHandle>,
     tunnel_limiters: HashMap<HubId, Arc<ByteLimiter>>,
     events: Arc<EventQueue>,
-    /// The links and costs of the events that the current step handles.
-    taken_events: Vec<(Arc<SharedLink>, usize)>,
+    /// The links and costs of the events that the current step handles, and which are bulk events.
+    taken_events: Vec<(Arc<SharedLink>, usize, bool)>,
     /// Every link task holds a receiver.
     task_tracker: watch::Sender<()>,
 }
@@ -164,6 +164,7 @@ impl Network {
         self.unauthenticated_links.remove(&link);
         if let Some(entry) = self.links.get_mut(&link) {
             entry.shared.lock().is_authenticated = true;
+            entry.shared.lock().invitation = invitation;
             entry.invitation = invitation;
             self.limit_node_links(link);
         }
@@ -227,9 +228,9 @@ impl Network {
         if self.events.take_buffer_check() {
             self.limit_unauthenticated_buffers();
         }
-        for LinkEvent { link, kind, cost } in self.events.take_batch() {
+        for (LinkEvent { link, kind, cost }, is_bulk) in self.events.take_batch() {
             let Some(Link { shared, is_closed, .. }) = self.links.get(&link) else { continue };
-            self.taken_events.push((shared.clone(), cost));
+            self.taken_events.push((shared.clone(), cost, is_bulk));
             inputs.push(match kind {
                 LinkEventKind::Closed { reason, is_refused } => {
                     tracing::debug!(%link, reason, "link closed");
@@ -248,9 +249,10 @@ impl Network {
 
     /// Lets the links whose inputs were handled read more.
     pub fn finish_step(&mut self) {
-        for (shared, cost) in self.taken_events.drain(..) {
+        for (shared, cost, is_bulk) in self.taken_events.drain(..) {
             let mut state = shared.lock();
             state.unhandled_bytes -= cost;
+            state.unhandled_bulk_bytes -= if is_bulk { cost } else { 0 };
             if std::mem::take(&mut state.is_read_paused) {
                 shared.changed.notify_one();
             }

@@ -5,12 +5,13 @@ use std::sync::{Mutex, MutexGuard};
 
 use tokio::sync::Notify;
 use zoweave_protocol::wire::Lane;
-use zoweave_protocol::{Digest, Frame, PublicKey};
+use zoweave_protocol::{Digest, Frame, InvitationId, PublicKey};
 
 use super::chunk::SendQueue;
 use super::tunnel::Forwarding;
 use crate::LinkId;
 use crate::machine::{LinkStatus, Liveness};
+use crate::scheduling::FairQueue;
 
 /// Bounds the control work of one step, and so the delay of the inputs behind it.
 const MAX_CONTROL_BYTES_PER_STEP: usize = 4 << 20;
@@ -40,9 +41,12 @@ pub struct LinkState {
     pub send_queue: SendQueue,
     /// The cost of this link's events that the machine has not finished handling.
     pub unhandled_bytes: usize,
+    /// The part of that which has [`Priority::Bulk`].
+    pub unhandled_bulk_bytes: usize,
     /// Whether the task waits for the machine before it reads more.
     pub is_read_paused: bool,
     pub is_authenticated: bool,
+    pub invitation: Option<InvitationId>,
     pub liveness: Liveness,
     /// Set by the machine, and taken by the task.
     pub is_probe_requested: bool,
@@ -57,11 +61,12 @@ pub struct LinkState {
     is_throttled: bool,
 }
 
-/// Where an event waits. Each queue is FIFO, and no event overtakes a `Control` event.
+/// Where an event waits. Each link's events of one priority are FIFO, and no event overtakes a `Control` event.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Priority {
     Control,
-    Bulk,
+    /// Invitations take turns, with each other and with the links that have none.
+    Bulk(Option<InvitationId>),
     /// All unauthenticated links share a small part of each step, so they cannot stall the others.
     Throttled,
 }
@@ -84,7 +89,10 @@ impl LinkState {
         match lane {
             _ if self.is_throttled => Priority::Throttled,
             Lane::Control => Priority::Control,
-            Lane::Bulk | Lane::Background => Priority::Bulk,
+            Lane::Bulk | Lane::Background => {
+                self.unhandled_bulk_bytes += cost;
+                Priority::Bulk(self.invitation)
+            }
         }
     }
 
@@ -144,10 +152,16 @@ pub struct EventQueue {
     pushed: Notify,
 }
 
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Owner {
+    Invitation(InvitationId),
+    Link(LinkId),
+}
+
 #[derive(Default)]
 struct Lanes {
     control: VecDeque<LinkEvent>,
-    bulk: VecDeque<LinkEvent>,
+    bulk: FairQueue<Owner, LinkEvent>,
     throttled: VecDeque<LinkEvent>,
     /// The most that unauthenticated links have buffered since the last measurement.
     unmeasured_bytes: usize,
@@ -157,7 +171,10 @@ impl EventQueue {
     pub fn push(&self, priority: Priority, event: LinkEvent) {
         match priority {
             Priority::Control => self.lock().control.push_back(event),
-            Priority::Bulk => self.lock().bulk.push_back(event),
+            Priority::Bulk(invitation) => {
+                let owner = invitation.map_or(Owner::Link(event.link), Owner::Invitation);
+                self.lock().bulk.push(owner, event)
+            }
             Priority::Throttled => {
                 self.record_buffer_growth(event.cost);
                 self.lock().throttled.push_back(event);
@@ -196,35 +213,39 @@ impl EventQueue {
         }
     }
 
-    /// Removes the events of one step. A bulk event never overtakes a control event.
-    pub fn take_batch(&self) -> Vec<LinkEvent> {
-        let (mut lanes, mut events) = (self.lock(), Vec::new());
-        move_events(&mut lanes.control, &mut events, MAX_CONTROL_BYTES_PER_STEP);
-        if lanes.control.is_empty() {
-            move_events(&mut lanes.bulk, &mut events, MAX_BULK_BYTES_PER_STEP);
-            move_events(&mut lanes.throttled, &mut events, MAX_THROTTLED_BYTES_PER_STEP);
+    /// Removes the events of one step, each with whether it has [`Priority::Bulk`]. A bulk event never
+    /// overtakes a control event.
+    pub fn take_batch(&self) -> Vec<(LinkEvent, bool)> {
+        let Lanes { control, bulk, throttled, .. } = &mut *self.lock();
+        let mut events = Vec::new();
+        let mut move_events =
+            |pop_event: &mut dyn FnMut() -> Option<LinkEvent>, max_bytes, is_bulk| {
+                let mut byte_count = 0;
+                while byte_count < max_bytes
+                    && let Some(event) = pop_event()
+                {
+                    byte_count += event.cost;
+                    events.push((event, is_bulk));
+                }
+            };
+        move_events(&mut || control.pop_front(), MAX_CONTROL_BYTES_PER_STEP, false);
+        if control.is_empty() {
+            move_events(&mut || Some(bulk.pop()?.1), MAX_BULK_BYTES_PER_STEP, true);
+            move_events(&mut || throttled.pop_front(), MAX_THROTTLED_BYTES_PER_STEP, false);
         }
         events
     }
 
     pub fn is_empty(&self) -> bool {
         let lanes = self.lock();
-        [&lanes.control, &lanes.bulk, &lanes.throttled].iter().all(|events| events.is_empty())
+        lanes.control.is_empty()
+            && lanes.bulk.is_empty()
+            && lanes.throttled.is_empty()
             && lanes.unmeasured_bytes < BUFFER_CHECK_BYTES
     }
 
     fn lock(&self) -> MutexGuard<'_, Lanes> {
         self.lanes.lock().expect("no holder of the event queue panics")
-    }
-}
-
-fn move_events(source: &mut VecDeque<LinkEvent>, target: &mut Vec<LinkEvent>, max_bytes: usize) {
-    let mut byte_count = 0;
-    while byte_count < max_bytes
-        && let Some(event) = source.pop_front()
-    {
-        byte_count += event.cost;
-        target.push(event);
     }
 }
 
@@ -236,18 +257,34 @@ mod tests {
     fn steps_take_control_events_first_and_a_bounded_amount() {
         let queue = EventQueue::default();
         use Priority::{Bulk, Control, Throttled};
-        for (number, priority) in (0..).zip([Bulk, Bulk, Control, Control, Throttled, Throttled]) {
+        for (number, priority) in
+            (0..).zip([Bulk(None), Bulk(None), Control, Control, Throttled, Throttled])
+        {
             let kind = LinkEventKind::Closed { reason: String::new(), is_refused: false };
             queue.push(
                 priority,
                 LinkEvent { link: LinkId(number), kind, cost: MAX_CONTROL_BYTES_PER_STEP },
             );
         }
-        let take_numbers = || Vec::from_iter(queue.take_batch().iter().map(|event| event.link.0));
+        let take_numbers =
+            || Vec::from_iter(queue.take_batch().iter().map(|(event, _)| event.link.0));
         assert_eq!(
             [take_numbers(), take_numbers(), take_numbers()],
             [vec![2], vec![3, 0, 4], vec![1, 5]]
         );
+    }
+
+    #[test]
+    fn invitation_with_many_links_takes_one_turn() {
+        let (queue, flooder) = (EventQueue::default(), Some(InvitationId::MIN));
+        let links = (0..50).map(|link| (link, flooder));
+        for (link, invitation) in links.chain([(50, Some(InvitationId::MAX)), (51, None)]) {
+            let kind = LinkEventKind::Closed { reason: String::new(), is_refused: false };
+            let event = LinkEvent { link: LinkId(link), kind, cost: MAX_BULK_BYTES_PER_STEP / 4 };
+            queue.push(Priority::Bulk(invitation), event);
+        }
+        let links = Vec::from_iter(queue.take_batch().iter().map(|(event, _)| event.link.0));
+        assert_eq!(links, [0, 50, 51, 1]);
     }
 
     #[test]
