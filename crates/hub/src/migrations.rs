@@ -18,6 +18,7 @@ pub const MIGRATIONS: &[Migration] = &[
     crate::directory::CARD_WORD_MIGRATION,
     crate::witness::REGISTRATION_MIGRATION,
     crate::relay::migrations::ADD_COPY_TIMESTAMPS,
+    crate::relay::migrations::COUNT_INDIRECT_COPIES,
     crate::views::migrations::ASSIGN_LOG_POSITIONS,
     crate::views::migrations::DELETE_PARTIAL_ENTRIES,
     crate::views::migrations::DELETE_INSTALLED_LOGS,

@@ -18,7 +18,7 @@ use crate::{Context, table_ids};
 /// Counts arrivals at this hub. It is local: no peer ever sees or stores it.
 pub(super) type Position = u64;
 
-/// Moving or deleting an envelope reads three rows, usually uncached, and writes six.
+/// Moving an envelope reads three rows, usually uncached, and writes six.
 pub(super) const ENVELOPE_COST: Cost = Cost::of_rows(16);
 
 const ENVELOPES: Table<Position, Envelope> = Table::new(table_ids::RELAY_ENVELOPES);
@@ -160,6 +160,10 @@ pub(super) fn find_copy(store: &Store, summary: &EnvelopeSummary) -> Option<Stor
     Some(StoredCopy { queue, position, summary: read_summary(store, queue, position)? })
 }
 
+pub(super) fn has_copy(store: &Store, summary: &EnvelopeSummary) -> bool {
+    store.contains(&COPIES, &summary.compute_copy_id())
+}
+
 /// Lists the first `limit` envelopes that expired before `now`.
 pub(super) fn list_expired(
     store: &Store,
@@ -197,16 +201,15 @@ pub(super) fn insert_envelope(
     Ok(())
 }
 
-/// Deletes an envelope, unless it has already expired or been replaced.
+/// `summary` must be the envelope's row as it is stored now.
 pub(super) fn remove_envelope(
     store: &mut Store,
-    queue: QueueId,
-    position: Position,
-) -> Option<EnvelopeSummary> {
-    let summary = read_summary(store, queue, position)?;
-    quota::release_envelope(store, queue.destination, &summary);
-    delete_rows(store, queue, position, &summary);
-    Some(summary)
+    (queue, position): (QueueId, Position),
+    summary: &EnvelopeSummary,
+) {
+    debug_assert!(store.contains(&QUEUES, &(queue, position)), "{position} is not in {queue:?}");
+    quota::release_envelope(store, queue.destination, summary);
+    delete_rows(store, queue, position, summary);
 }
 
 pub(super) fn move_envelope(

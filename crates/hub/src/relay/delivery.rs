@@ -19,10 +19,12 @@ use crate::Context;
 
 /// The most envelopes that a queue transmits in one turn.
 const MAX_TURN_ENVELOPE_COUNT: usize = 128;
+/// Transmission waits for the deletion of this many answered envelopes, which still count towards quotas.
+const MAX_UNDELETED_COUNT: usize = 4096;
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) const TRANSMISSION: Job = Job("relay transmission");
-const DELETION: Job = Job("relay deletion");
+pub(super) const DELETION: Job = Job("relay deletion");
 const EXPIRY: Job = Job("relay expiry");
 
 impl Relay {
@@ -49,6 +51,7 @@ impl Relay {
     ) -> usize {
         let (mut turn_count, mut batch_bytes) = (0, 0);
         while batch_bytes < TARGET_BATCH_BYTES
+            && self.answered_envelopes.len() < MAX_UNDELETED_COUNT
             && self.transmitter.has_backlog_capacity(context.links, link, lane)
             && context.io.budget.try_charge(TRANSMISSION, Cost::of_rows(8))
             && let Some((queue, start)) = self.scheduler.begin_turn(window)
@@ -78,7 +81,7 @@ impl Relay {
 
     pub(super) fn delete_answered(&mut self, context: &mut Context, routes: &Routes) {
         while !self.answered_envelopes.is_empty()
-            && context.io.budget.try_charge(DELETION, backlog::ENVELOPE_COST)
+            && context.io.budget.try_charge(DELETION, Cost::of_rows(6))
             && let Some((queue, position, answer)) = self.answered_envelopes.pop_front()
         {
             self.counters.forwarded_count +=
@@ -87,7 +90,7 @@ impl Relay {
                 TransferAnswer::Refused(refusal) => {
                     self.handle_stored_refusal(context, routes, (queue, position), refusal)
                 }
-                _ => _ = self.delete_envelope(context, queue, position),
+                _ => self.delete_envelope(context, queue, position),
             }
         }
     }
@@ -174,6 +177,9 @@ impl Relay {
         let slow_start_limit = self.scheduler.get_slow_start_limit(queue).unwrap_or(usize::MAX);
         let limit = slow_start_limit.min(MAX_TURN_ENVELOPE_COUNT);
         let rows = self.scheduler.read_queue(&context.io.store, queue, start, limit);
+        if start == 0 && rows.len() < limit {
+            self.scheduler.record_envelope_count(queue, rows.len());
+        }
         let (mut has_more, mut end, mut turn_bytes) = (rows.len() == limit, start, 0);
         let (mut lane, mut envelope_count) = (turn_lane, 0);
         for (position, summary) in rows {
@@ -194,6 +200,7 @@ impl Relay {
             };
             (end, turn_bytes) = (position + 1, turn_bytes + size_bytes);
             envelope_count += 1;
+            self.transmitted_summaries.insert((queue, position), summary);
             context.io.budget.charge(TRANSMISSION, Cost::of_rows(2) + Cost::of_bytes(size_bytes));
             let EnvelopeSummary { sender_hub, recipient_hub, queue_tag, .. } = summary;
             let is_redirected = (sender_hub, recipient_hub)
@@ -222,7 +229,7 @@ impl Relay {
         self.scheduler.end_turn(queue, has_more.then_some(end));
         // The next answer wakes a queue that has reached `slow_start_limit`.
         if has_more && envelope_count < slow_start_limit {
-            self.scheduler.request_turn((link, lane), queue);
+            self.scheduler.request_turn(context.io.now.wall, (link, lane), queue);
         }
         turn_bytes
     }

@@ -1,4 +1,4 @@
-//! Rewrites the relay's rows of store formats 1 and 2.
+//! Rewrites the relay's rows of store formats 1 to 3.
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::wire::relay::QueueTag;
@@ -38,6 +38,18 @@ pub const ADD_COPY_TIMESTAMPS: Migration = Migration {
     run_batch: |batch| {
         batch.rewrite_rows(&FORMAT_2_QUEUES, |store, key, old| {
             store.put(&backlog::QUEUES, &key, &EnvelopeSummary::from(old))
+        })
+    },
+};
+
+pub const COUNT_INDIRECT_COPIES: Migration = Migration {
+    format_version: 4,
+    name: "count_indirect_copies",
+    run_batch: |batch| {
+        batch.rewrite_rows(&backlog::QUEUES, |store, _, summary| {
+            if let Some(account) = quota::find_indirect_account(&summary) {
+                store.charge_account(&account, summary.size_bytes);
+            }
         })
     },
 };

@@ -24,7 +24,7 @@ mod turns;
 
 use std::collections::VecDeque;
 
-use zoweave_protocol::collections::{HashMap, HashSet};
+use zoweave_protocol::collections::{Cache, HashMap, HashSet};
 use zoweave_protocol::wire::EarlyFrame;
 use zoweave_protocol::wire::relay::{CUT_THROUGH_TIMEOUT, RelayFrame, TransferAnswer};
 use zoweave_protocol::{AgentId, EnvelopeKind, HubId, Instant};
@@ -44,6 +44,9 @@ use self::scheduler::Scheduler;
 use self::transmitter::{InFlight, Origin, Transmitter};
 use crate::links::LinkRole;
 use crate::{Context, Event};
+
+/// Covers the windows of several links, in at most 12 MiB.
+const SUMMARY_CACHE_CAPACITY: usize = 32_768;
 
 /// Totals since the process started.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -74,6 +77,8 @@ pub(crate) struct Relay {
     delivery_links: HashMap<AgentId, LinkId>,
     /// Stored envelopes that the next hop has answered. One frame can answer thousands.
     answered_envelopes: VecDeque<(QueueId, Position, TransferAnswer)>,
+    /// Saves the deletion of a transmitted envelope a read. Whatever moves or deletes a row removes its entry.
+    transmitted_summaries: Cache<(QueueId, Position), EnvelopeSummary>,
     /// Queues that lost an envelope in this step, and may now be empty.
     shrunk_queues: HashSet<QueueId>,
     /// By group, the stored receipts whose answer it was probably only deferring when its link closed.
@@ -88,6 +93,8 @@ pub(crate) struct Relay {
 impl Relay {
     pub fn start(context: &mut Context) -> Self {
         context.io.budget.mark_urgent(delivery::TRANSMISSION);
+        // An envelope that is deleted before the next checkpoint is never written again.
+        context.io.budget.mark_urgent(delivery::DELETION);
         let store = &context.io.store;
         let mut scheduler = Scheduler::default();
         for (queue, first) in backlog::list_queues(store) {
@@ -106,6 +113,7 @@ impl Relay {
             next_position: backlog::read_next_position(store),
             delivery_links: HashMap::default(),
             answered_envelopes: VecDeque::new(),
+            transmitted_summaries: Cache::new(SUMMARY_CACHE_CAPACITY),
             shrunk_queues: HashSet::default(),
             probably_forwarded: HashMap::default(),
             dial_deadlines: Timers::new(),
@@ -279,13 +287,14 @@ impl Relay {
         }
     }
 
-    fn delete_envelope(
-        &mut self,
-        context: &mut Context,
-        queue: QueueId,
-        position: Position,
-    ) -> Option<EnvelopeSummary> {
+    /// Does nothing if the envelope has already expired or been replaced.
+    fn delete_envelope(&mut self, context: &mut Context, queue: QueueId, position: Position) {
         self.shrunk_queues.insert(queue);
-        backlog::remove_envelope(&mut context.io.store, queue, position)
+        let store = &mut context.io.store;
+        let summary = self.transmitted_summaries.remove(&(queue, position));
+        if let Some(summary) = summary.or_else(|| backlog::read_summary(store, queue, position)) {
+            backlog::remove_envelope(store, (queue, position), &summary);
+            self.scheduler.record_deletion(queue);
+        }
     }
 }

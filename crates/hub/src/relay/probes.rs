@@ -76,7 +76,7 @@ impl Relay {
             self.restarts.watch_hub(context, hub);
         }
         let link = routes.connect_to_destination(context, queue.destination);
-        if link.is_none() && routes.is_unknown(context, header) {
+        if link.is_none() && self.is_recipient_unknown(context, routes, queue, header) {
             return Err(Refusal::UnknownRecipient);
         }
         let responsive_link =
@@ -96,7 +96,7 @@ impl Relay {
             _ => Location::InboxFull,
         };
         let summary = EnvelopeSummary::new(context, source, header, size_bytes, probe.queue_tag);
-        if backlog::find_copy(&context.io.store, &summary).is_some() {
+        if backlog::has_copy(&context.io.store, &summary) {
             return Ok(Some(location));
         }
         let next_link = responsive_link.filter(|&link| match requested_bytes {

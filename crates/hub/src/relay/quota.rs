@@ -25,6 +25,9 @@ const MAILBOX: AccountKind = AccountKind("mailbox");
 const PEER_QUEUE: AccountKind = AccountKind("peer queue");
 const GUEST_GROUPS: AccountKind = AccountKind("guest groups");
 const GUEST_GROUP: AccountKind = AccountKind("guest group");
+/// These two only count: the envelopes of a group's agents that another hub than its home has passed on.
+const INDIRECT_COPIES: AccountKind = AccountKind("indirect copies");
+const INDIRECT_SOURCE: AccountKind = AccountKind("indirect source");
 
 const MAILBOXES_PER_PAGE: usize = 1024;
 
@@ -75,7 +78,8 @@ pub(super) fn charge_envelope(
     destination: Destination,
     summary: &EnvelopeSummary,
 ) {
-    for account in list_accounts(&Quotas::default(), destination, summary) {
+    let accounts = list_accounts(&Quotas::default(), destination, summary);
+    for account in accounts.chain(find_indirect_account(summary)) {
         store.charge_account(&account, summary.size_bytes);
     }
 }
@@ -85,9 +89,33 @@ pub(super) fn release_envelope(
     destination: Destination,
     summary: &EnvelopeSummary,
 ) {
-    for account in list_accounts(&Quotas::default(), destination, summary) {
+    let accounts = list_accounts(&Quotas::default(), destination, summary);
+    for account in accounts.chain(find_indirect_account(summary)) {
         store.release_account(&account, summary.size_bytes);
     }
+}
+
+/// Returns those of `hubs` from which an envelope with `sender_hub` may be stored. Outside a failover
+/// that is only `sender_hub`, which saves each stored envelope ten lookups of other copies.
+pub(super) fn filter_sources(
+    store: &Store,
+    sender_hub: HubId,
+    hubs: impl Iterator<Item = HubId>,
+) -> impl Iterator<Item = HubId> {
+    let account = Account::root().child(INDIRECT_COPIES, &sender_hub);
+    let has_indirect_copies = store.get_usage(&account).item_count > 0;
+    hubs.filter(move |hub| {
+        *hub == sender_hub
+            || (has_indirect_copies
+                && store.get_usage(&account.clone().child(INDIRECT_SOURCE, hub)).item_count > 0)
+    })
+}
+
+pub(super) fn find_indirect_account(summary: &EnvelopeSummary) -> Option<Account> {
+    let EnvelopeSummary { sender_hub, source_hub, .. } = summary;
+    (source_hub != sender_hub).then(|| {
+        Account::root().child(INDIRECT_COPIES, sender_hub).child(INDIRECT_SOURCE, source_hub)
+    })
 }
 
 fn check_admission(

@@ -88,17 +88,26 @@ impl Routes<'_> {
     pub(super) fn is_recovering(&self, home: HubId) -> bool {
         !self.witness.is_current_for_group(home) || !self.broadcast.is_synchronized()
     }
-
-    /// A hub that is still recovering may lack the recipient's log, and queues the envelope.
-    pub(super) fn is_unknown(&self, context: &Context, header: &EnvelopeHeader) -> bool {
-        let home = header.recipient_hub;
-        is_serving(context, home)
-            && self.witness.is_current_for_group(home)
-            && self.witness.get_hosted_agent(context, home, header.recipient).is_none()
-    }
 }
 
 impl Relay {
+    /// A hub that is still recovering may lack the recipient's log, and queues the envelope.
+    pub(super) fn is_recipient_unknown(
+        &mut self,
+        context: &Context,
+        routes: &Routes,
+        queue: QueueId,
+        header: &EnvelopeHeader,
+    ) -> bool {
+        let (home, witness) = (header.recipient_hub, routes.witness);
+        if !is_serving(context, home) || !witness.is_current_for_group(home) {
+            return false;
+        }
+        !self.scheduler.check_recipient(queue, || {
+            witness.get_hosted_agent(context, home, header.recipient).is_some()
+        })
+    }
+
     pub(super) fn handle_primary_change(&mut self, context: &mut Context, home: HubId) {
         // The former primary's link can stay open for long, for example if its process is paused.
         for link in self.transmitter.list_hub_links(context.links) {
@@ -140,7 +149,9 @@ impl Relay {
                 continue;
             }
             match (routes.connect_to_destination(context, queue.destination), queue.destination) {
-                (Some(link), _) => self.scheduler.request_turn((link, Lane::Bulk), queue),
+                (Some(link), _) => {
+                    self.scheduler.request_turn(context.io.now.wall, (link, Lane::Bulk), queue)
+                }
                 // A node knows which of its agents await receipts, and most stored ones are repetitions.
                 (None, Destination::Mailbox(_)) if queue.has_receipts() => {}
                 (None, Destination::Mailbox(agent)) => {
@@ -210,6 +221,7 @@ impl Relay {
         target @ (new_queue, summary): (QueueId, &EnvelopeSummary),
     ) {
         backlog::move_envelope(&mut context.io.store, position, source, target);
+        self.transmitted_summaries.remove(&(source.0, position));
         self.shrunk_queues.insert(source.0);
         self.scheduler.add_queue(new_queue, Some(position), summary);
         self.scheduler.schedule_from(new_queue, position);

@@ -20,6 +20,8 @@ use super::turns::TurnQueue;
 const RETRY_DELAYS: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(2);
 /// Bounds the memory that one sending hub, or one node's link, can take to about 64 MiB.
 const MAX_QUEUE_COUNT: usize = 1 << 19;
+/// A queue whose first envelope is younger does not wait for a turn of each older queue.
+const RECENT_QUEUE_AGE: Duration = Duration::from_secs(5);
 /// Doubles a queue's rate with each round trip of its slow start.
 const ENVELOPES_PER_ACCEPTANCE: u32 = 2;
 
@@ -44,6 +46,8 @@ struct Cursor {
     /// Envelopes below this position may have been transmitted by this process. It never decreases.
     transmitted_below: Position,
     is_woken: bool,
+    /// Saves a mailbox's further envelopes and probes a read of its agent's entry.
+    is_recipient_known: bool,
     /// The window in whose `ready` queue this queue is.
     ready_on: Option<(LinkId, Lane)>,
     refusals: Backoff,
@@ -55,6 +59,8 @@ struct Cursor {
     recipient_hub: Option<HubId>,
     /// Present while the queue has had no envelope at another position.
     only_position: Option<Position>,
+    /// At least the number of its envelopes, if that is known. At 0 it saves the scan that would find none.
+    max_envelope_count: Option<u32>,
 }
 
 impl Scheduler {
@@ -85,6 +91,9 @@ impl Scheduler {
         let cursor = self.get_or_create_cursor(queue);
         let is_new = cursor.recipient_hub.is_none();
         cursor.only_position = position.filter(|_| is_new || cursor.only_position == position);
+        let previous_count = if is_new { Some(0) } else { cursor.max_envelope_count };
+        cursor.max_envelope_count =
+            position.and(previous_count).and_then(|count| count.checked_add(1));
         if is_new {
             self.record_first_envelope(queue, summary);
         }
@@ -98,12 +107,31 @@ impl Scheduler {
         start: Position,
         limit: usize,
     ) -> Vec<(Position, EnvelopeSummary)> {
-        match self.cursors.get(&queue).and_then(|cursor| cursor.only_position) {
+        let cursor = self.cursors.get(&queue);
+        if cursor.is_some_and(|cursor| cursor.max_envelope_count == Some(0)) {
+            debug_assert!(backlog::scan_queue(store, queue, 0, 1).is_empty(), "{queue:?}");
+            return Vec::new();
+        }
+        match cursor.and_then(|cursor| cursor.only_position) {
             Some(position) if position < start => Vec::new(),
             Some(position) => {
                 Vec::from_iter(Some(position).zip(backlog::read_summary(store, queue, position)))
             }
             None => backlog::scan_queue(store, queue, start, limit),
+        }
+    }
+
+    /// Records that a scan from the start of `queue` has found all its envelopes.
+    pub fn record_envelope_count(&mut self, queue: QueueId, envelope_count: usize) {
+        if let Some(cursor) = self.cursors.get_mut(&queue) {
+            cursor.max_envelope_count = envelope_count.try_into().ok();
+        }
+    }
+
+    pub fn record_deletion(&mut self, queue: QueueId) {
+        if let Some(cursor) = self.cursors.get_mut(&queue) {
+            cursor.max_envelope_count =
+                cursor.max_envelope_count.and_then(|count| count.checked_sub(1));
         }
     }
 
@@ -130,6 +158,18 @@ impl Scheduler {
 
     pub fn find_oldest_stored_at(&self, queues: impl RangeBounds<QueueId>) -> Option<Timestamp> {
         self.cursors.range(queues).filter_map(|(_, cursor)| cursor.stored_at).min()
+    }
+
+    /// Returns whether the recipient of the mailbox `queue` is known, and remembers a positive result.
+    pub fn check_recipient(&mut self, queue: QueueId, is_known: impl FnOnce() -> bool) -> bool {
+        let Some(cursor) = self.cursors.get_mut(&queue) else { return is_known() };
+        cursor.is_recipient_known = cursor.is_recipient_known || is_known();
+        cursor.is_recipient_known
+    }
+
+    pub fn is_scheduled_below(&self, queue: QueueId, position: Position) -> bool {
+        let next_position = self.cursors.get(&queue).and_then(|cursor| cursor.next_position);
+        next_position.is_some_and(|next| next <= position)
     }
 
     /// Returns whether a new envelope would overtake a stored one of the same queue.
@@ -274,12 +314,13 @@ impl Scheduler {
     }
 
     /// Gives `queue` a turn on `window`, unless it already waits for that link.
-    pub fn request_turn(&mut self, window: (LinkId, Lane), queue: QueueId) {
+    pub fn request_turn(&mut self, now: Timestamp, window: (LinkId, Lane), queue: QueueId) {
         if let Some(cursor) = self.cursors.get_mut(&queue)
             && cursor.ready_on.is_none_or(|(link, _)| link != window.0)
         {
             cursor.ready_on = Some(window);
-            self.ready.entry(window).or_default().push(queue);
+            let is_recent = cursor.stored_at.is_some_and(|time| now < time + RECENT_QUEUE_AGE);
+            self.ready.entry(window).or_default().push(queue, is_recent);
         }
     }
 

@@ -15,7 +15,7 @@ use super::backlog::{self, EnvelopeSummary, StoredCopy};
 use super::queue::{Destination, QueueId};
 use super::routes::select_queue;
 use super::transmitter::{Arrival, InFlight, Origin};
-use super::{Relay, Routes};
+use super::{Relay, Routes, quota};
 use crate::links::LinkRole;
 use crate::{Context, Event};
 
@@ -80,7 +80,7 @@ impl Relay {
         };
         let next_link =
             reply_link.or_else(|| routes.connect_to_destination(context, queue.destination));
-        if next_link.is_none() && routes.is_unknown(context, &header) {
+        if next_link.is_none() && self.is_recipient_unknown(context, routes, queue, &header) {
             return self.refuse_arrival(&arrival, Refusal::UnknownRecipient);
         }
         match next_link.filter(|link| self.transmitter.is_responsive(*link, now)) {
@@ -296,7 +296,8 @@ impl Relay {
         let copy = backlog::find_copy(store, &summary).or_else(|| {
             let group = (context.federation.get_group(summary.recipient_hub))
                 .filter(|_| is_direct && matches!(queue.destination, Destination::Mailbox(_)))?;
-            (group.members().filter(|member| *member != summary.source_hub))
+            quota::filter_sources(store, summary.sender_hub, group.members())
+                .filter(|member| *member != summary.source_hub)
                 .find_map(|member| find_equal_copy(store, &summary, envelope, member))
                 .filter(|copy| copy.position < position && !is_newer(copy))
         });
@@ -305,6 +306,7 @@ impl Relay {
                 self.merge_age(context, copy, &summary);
                 return Ok(());
             }
+            self.transmitted_summaries.remove(&(copy.queue, copy.position));
             summary.stored_at = summary.stored_at.min(copy.summary.stored_at);
             // A copy that was transmitted may be acknowledged at any moment, so its position
             // cannot be reused.
@@ -329,7 +331,11 @@ impl Relay {
         if !is_untransmitted {
             self.scheduler.mark_transmitted(queue, position);
         }
-        if progress != Progress::InTransit {
+        // Whatever lets an absent recipient's queue continue also wakes it.
+        let is_waiting = progress == Progress::Received(Credit::Available)
+            && matches!(queue.destination, Destination::Mailbox(_))
+            && self.scheduler.is_scheduled_below(queue, position);
+        if progress != Progress::InTransit && !is_waiting {
             self.scheduler.schedule_from(queue, position);
         }
         self.counters.stored_count += 1;
@@ -361,7 +367,8 @@ impl Relay {
         {
             return;
         }
-        let older_copy = (group.members().filter(|member| *member != summary.source_hub))
+        let older_copy = quota::filter_sources(store, summary.sender_hub, group.members())
+            .filter(|member| *member != summary.source_hub)
             .filter_map(|member| find_equal_copy(store, summary, envelope, member))
             .filter(|other| {
                 other.queue == queue
