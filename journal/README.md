@@ -89,6 +89,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [outbox-and-inbox](outbox-and-inbox.md) | What a node keeps in memory, and what a timeout resends |
 | [backpressure](backpressure.md) | Slowing senders to their recipient's rate |
 | [flow-control](flow-control.md) | Credit per stream, and probes without payloads |
+| [overload](overload.md) | Congestion windows, delayed replies and a cheaper backlog |
 | [sender-expiry](sender-expiry.md) | Many expiries at once, and wrong clocks at the sender |
 | [inbox-order-and-clocks](inbox-order-and-clocks.md) | Reordered messages, and wrong clocks at the recipient |
 | [send-identity](send-identity.md) | Distinguishing two sends with one idempotency key |

@@ -30,7 +30,7 @@ The request waits until the hub has answered every copy of the previous grant, o
 ## Tests
 
 `refused_stream_does_not_saturate_a_slow_link` in `crates/sim/tests/scripted/messaging/resource_properties.rs`.
-`stuck_stream_of_tiny_messages_delays_no_other` in the same file is expected to fail.
+`stuck_stream_of_tiny_messages_delays_no_other` in the same file has seed 127, which passes since [congestion windows](../overload.md).
 
 ## Cost
 

@@ -157,6 +157,7 @@ impl Messaging {
         while inbox.receipt_resealing.queue_next_page(services) {
             transport::transmit_receipts(services, transmitter);
         }
+        transmitter.release_due_shares(services.now().monotonic);
         outbox.flush(services, transmitter);
         outbox.track_resealing(services, transmitter, &inbox.receipt_resealing);
         for (key, error) in transmitter.seal_queued(services) {
@@ -212,6 +213,7 @@ impl Messaging {
             receiver.answers.next_deadline(),
             receiver.opening.next_eviction_time(),
             transmitter.sealing.next_erasure_time(),
+            transmitter.next_release_time(),
             outbox.next_timeout(),
             inbox.next_timeout(),
             self.tasks.next_timeout(),
@@ -230,10 +232,12 @@ impl Pipeline {
                 self.receiver.queue_transfers(services.context, link, transfers);
             }
             RelayFrame::Acknowledge(acknowledgements) => {
-                let now = services.now().monotonic;
-                for (entry, answer) in self.transmitter.remove_answered(now, link, acknowledgements)
+                let now = services.now();
+                let obeys_credit = self.outbox.obeys_scarce_credit(now.monotonic);
+                for (entry, answer) in
+                    self.transmitter.remove_answered(now, link, acknowledgements, obeys_credit)
                 {
-                    match entry.state {
+                    match entry {
                         InFlight::Message(key, queue) => {
                             self.outbox.handle_answer(services, key, queue, answer)
                         }

@@ -303,5 +303,6 @@ fn prepare_transmission(
         expires_at: services.now().wall + ENVELOPE_LIFETIME,
         awaited_version: None,
         receipt: None,
+        path: None,
     })
 }

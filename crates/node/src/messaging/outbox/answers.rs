@@ -4,7 +4,7 @@
 use zoweave_protocol::content::{Disposition, RECEIPT_EXPIRY_EXTENSION, ReceiptContent};
 use zoweave_protocol::receipt_token::ReceiptToken;
 use zoweave_protocol::wire::relay::{Credit, Location, ProbePurpose, Refusal, TransferAnswer};
-use zoweave_protocol::{EnvelopeHeader, EnvelopeKey, Failure, FailureReason, Name};
+use zoweave_protocol::{EnvelopeHeader, EnvelopeKey, Failure, FailureReason, Instant, Name};
 use zoweave_runtime::store::StoreError;
 
 use super::Outbox;
@@ -99,6 +99,10 @@ impl Outbox {
             stream.resend_message(id);
             self.delay_stream(services, stream_key);
         }
+    }
+
+    pub fn obeys_scarce_credit(&self, now: Instant) -> bool {
+        self.congestion.are_recipients_progressing(now)
     }
 
     /// Handles the hub's answer to a copy of the message `key`.

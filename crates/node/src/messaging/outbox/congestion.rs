@@ -2,8 +2,8 @@
 //!
 //! A hop reports congestion in its answer to a transfer. The queue then gets a window of pending
 //! messages, which shrinks with each such answer and grows with each other one. The excess stays
-//! with the application, where it costs no write. Transmission is not limited, so a window can delay
-//! neither an accepted message nor another queue.
+//! with the application, where it costs no write. Such a queue's messages are also transmitted in a class of
+//! their own, so they delay no other queue.
 
 use std::time::Duration;
 
@@ -23,6 +23,10 @@ const ENFORCEMENT_TIME: Duration = Duration::from_secs(1);
 /// It is progress if the queues with a window finish this much per [`PROGRESS_INTERVAL`].
 /// Slower traffic is cheap to queue, and a refused application would wait for long.
 const MIN_PROGRESS: Usage = Usage { message_count: 512, byte_count: 16 << 20 };
+/// From this many messages per interval on, scarce credit slows transmissions down.
+const MIN_SLOW_PROGRESS_COUNT: u64 = 128;
+/// From this many pending messages on, a slow queue is a bottleneck of its own.
+const MIN_BACKLOG_COUNT: u64 = 512;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -33,6 +37,7 @@ pub(super) struct CongestionControl {
     progress: Usage,
     interval_ends_at: Instant,
     progressing_until: Instant,
+    slowly_progressing_until: Instant,
     congested_until: Instant,
 }
 
@@ -52,6 +57,25 @@ impl CongestionControl {
         (is_full && now < enforced_until).then_some(window.pending_count)
     }
 
+    /// Mail for recipients that take it more slowly is cheap to store, and belongs in their mailboxes.
+    pub fn are_recipients_progressing(&self, now: Instant) -> bool {
+        now < self.slowly_progressing_until || self.is_first_report(now)
+    }
+
+    /// Recipients count as progressing for [`ENFORCEMENT_TIME`] from then on, until their rate is known.
+    fn is_first_report(&self, now: Instant) -> bool {
+        self.congested_until == Instant::default() || self.congested_until + WINDOW_LIFETIME <= now
+    }
+
+    pub fn has_backlog(&self, now: Instant, queue: &QueueKey) -> bool {
+        let window = self.windows.get(queue).filter(|window| now < window.expires_at);
+        window.is_some_and(|window| window.pending_count >= MIN_BACKLOG_COUNT)
+    }
+
+    pub fn is_slow(&self, now: Instant, queue: &QueueKey) -> bool {
+        self.windows.get(queue).is_some_and(|window| now < window.expires_at)
+    }
+
     /// Handles a successful answer to a message for `queue`.
     pub fn handle_answer(
         &mut self,
@@ -65,6 +89,9 @@ impl CongestionControl {
             self.windows.retain(|_, window| now < window.expires_at);
         }
         if is_congested {
+            if self.is_first_report(now) {
+                self.slowly_progressing_until = now + ENFORCEMENT_TIME;
+            }
             let window = self.windows.entry(queue.clone()).or_insert_with(|| Window {
                 pending_count: count_pending(),
                 max_pending_count: f64::INFINITY,
@@ -92,6 +119,9 @@ impl CongestionControl {
             (self.progress, self.interval_ends_at) = (Usage::default(), now + PROGRESS_INTERVAL);
         }
         self.progress.add_message(size_bytes);
+        if self.progress.message_count >= MIN_SLOW_PROGRESS_COUNT {
+            self.slowly_progressing_until = now + ENFORCEMENT_TIME;
+        }
         if self.progress.has_reached(MIN_PROGRESS) {
             self.progressing_until = now + ENFORCEMENT_TIME;
         }

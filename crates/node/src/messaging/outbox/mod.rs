@@ -17,6 +17,7 @@ mod logged_facts;
 pub(super) mod marker_quota;
 pub(crate) mod migrations;
 mod outcomes;
+mod pacing;
 mod prepared_send;
 mod resealing;
 mod resend;
@@ -32,7 +33,6 @@ use std::collections::VecDeque;
 
 use zoweave_client::types::{EventData, MessageKey};
 use zoweave_protocol::collections::{HashMap, HashSet};
-use zoweave_protocol::wire::lane::PerLane;
 use zoweave_protocol::{AgentId, Failure, FailureReason, HubId, Instant, MessageId};
 use zoweave_runtime::scheduling::{RoundTripEstimator, Waiters};
 use zoweave_runtime::{RequestId, Store, Timers};
@@ -46,6 +46,7 @@ use self::failures::{FailureScan, UnconfirmedFailure};
 use self::logged_facts::FactReports;
 pub(super) use self::logged_facts::{FactKey, may_have_opened_task, read_logged_facts};
 use self::outcomes::OutcomeWaiter;
+use self::pacing::Pacing;
 pub use self::prepared_send::PreparedSend;
 use self::resealing::Resealing;
 use self::stream::{StreamKey, Streams};
@@ -70,6 +71,7 @@ pub(super) struct Outbox {
     streams: Streams,
     accounts: PendingAccounts,
     congestion: CongestionControl,
+    pacing: Pacing,
     /// Messages at lower positions were created by an earlier process.
     first_own_position: u64,
     /// Replaces it for an agent whose messages a clone of this process may have transmitted.
@@ -102,8 +104,6 @@ pub(super) struct Outbox {
     queue_tag_secret: Option<[u8; 32]>,
     /// The hubs whose restart was reported in this step.
     restarted_hubs: HashSet<HubId>,
-    /// Since when every flush has left a stream waiting for the lane's window.
-    saturated_since: PerLane<Option<Instant>>,
 }
 
 impl Outbox {
@@ -139,6 +139,7 @@ impl Outbox {
             streams,
             accounts,
             congestion: CongestionControl::default(),
+            pacing: Pacing::default(),
             first_own_position: next_position,
             first_private_positions: HashMap::default(),
             next_position,
@@ -168,7 +169,6 @@ impl Outbox {
             resealing: Resealing::default(),
             queue_tag_secret: store.get(&QUEUE_TAG_SECRET, &()),
             restarted_hubs: HashSet::default(),
-            saturated_since: PerLane::default(),
         };
         outbox.schedule_all();
         outbox
@@ -182,7 +182,10 @@ impl Outbox {
         command: OutboxCommand,
     ) {
         let reply = match command {
-            OutboxCommand::Send(items) => self.send_messages(services, items).into(),
+            OutboxCommand::Send(items) => {
+                let reply = self.send_messages(services, items).into();
+                return self.reply_to_send(services.context, request, reply);
+            }
             OutboxCommand::Get(key) => self.describe_message(services, transmitter, key).into(),
             OutboxCommand::ListMessages(query) => {
                 self.list_messages(services, transmitter, &query).into()
@@ -214,6 +217,8 @@ impl Outbox {
         self.flush_withdrawals(services, transmitter);
         self.start_due_resends(services);
         self.transmit_scheduled(services, transmitter);
+        let is_awaited = |hub| self.streams.is_awaited(None) || self.streams.count_waiting(hub) > 0;
+        self.pacing.flush(services.context.io, self.is_stopping, is_awaited);
     }
 
     pub fn usage(&self) -> Usage {
@@ -227,6 +232,7 @@ impl Outbox {
             self.retention_scan.next_timeout(),
             self.waiters.next_deadline(),
             self.stream_timers.next(),
+            self.pacing.next_timeout(),
             self.resealing.timers.next(),
         ];
         timeouts.into_iter().flatten().min()

@@ -59,6 +59,7 @@ impl Outbox {
     }
 
     pub fn schedule_recipient(&mut self, recipient: AgentId) {
+        self.pacing.remove_lookup(recipient);
         for key in self.streams.list_to_recipient(recipient) {
             self.streams.schedule(&key);
         }
@@ -108,6 +109,7 @@ impl Outbox {
         for key in keys {
             if let Some(stream) = self.streams.get_mut(&key) {
                 stream.rewind();
+                stream.leave_path();
                 (stream.timeouts, stream.delays, stream.is_delayed) = Default::default();
                 (stream.losses, stream.credit, stream.diagnosis) = Default::default();
                 self.streams.schedule(&key);

@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::expiry_chain::ExpiryChain;
-use zoweave_protocol::wire::lane::{Lane, PerLane};
 use zoweave_protocol::{AgentId, HubId, Instant, MessageId, Name, Timestamp};
 use zoweave_runtime::Store;
 use zoweave_runtime::scheduling::Backoff;
@@ -15,7 +14,7 @@ use zoweave_runtime::scheduling::Backoff;
 use super::credit::StreamCredit;
 use super::inspection::Diagnosis;
 use super::tables::{OutboxKey, PENDING, PendingMessage};
-use crate::messaging::transport::Window;
+use crate::messaging::transport::{Path, TrafficClass};
 use crate::messaging::usage::Usage;
 
 /// How many messages one timeout probes for, after a probe has found a loss.
@@ -52,8 +51,8 @@ pub(super) struct Stream {
     single_resends: VecDeque<MessageId>,
     /// The next message to probe for, and how many more follow it before the tail's probe.
     probe_cursor: Option<(MessageId, u32)>,
-    /// The stream has a turn to come, and waits for this lane.
-    pub scheduled_lane: Option<Lane>,
+    /// Present while the stream has a turn to come, with the path for which it waits if that is known.
+    turn: Option<Option<Path>>,
     /// The stream transmits nothing until its timer fires.
     pub is_delayed: bool,
     pub credit: StreamCredit,
@@ -92,7 +91,11 @@ impl Stream {
     }
 
     pub fn has_work(&self) -> bool {
-        self.cursor.is_some() || !self.single_resends.is_empty() || self.has_due_probe()
+        self.has_due_message() || self.has_due_probe()
+    }
+
+    fn has_due_message(&self) -> bool {
+        self.cursor.is_some() || !self.single_resends.is_empty()
     }
 
     pub fn has_passed(&self, message: &PendingMessage) -> bool {
@@ -258,6 +261,11 @@ impl Stream {
         self.awaited_since = None;
     }
 
+    /// Stops waiting for a path, because the stream may have to take another.
+    pub fn leave_path(&mut self) {
+        self.turn.take_if(|path| path.is_some());
+    }
+
     /// Resends `message` and all later ones.
     pub fn rewind_to(&mut self, id: MessageId, message: &PendingMessage) {
         if self.has_passed(message) {
@@ -299,10 +307,6 @@ fn get_successor_chain(id: MessageId, message: &PendingMessage) -> ExpiryChain {
     }
 }
 
-fn get_lane(window: Option<Window>) -> Lane {
-    window.map_or(Lane::Bulk, |(_, lane)| lane)
-}
-
 fn update_message(store: &mut Store, key: OutboxKey, update: impl FnOnce(&mut PendingMessage)) {
     if let Some(mut message) = store.get(&PENDING, &key) {
         update(&mut message);
@@ -316,9 +320,9 @@ pub(super) struct Streams {
     by_key: BTreeMap<StreamKey, Box<Stream>>,
     /// Each key as its recipient, agent and queue.
     by_recipient: BTreeSet<(AgentId, AgentId, Option<Name>)>,
-    /// By the window for which the stream waits, or `None` if that is not yet known. No list is empty.
-    scheduled: HashMap<Option<Window>, VecDeque<StreamKey>>,
-    scheduled_counts: PerLane<usize>,
+    /// By the path for which the stream waits, or `None` if that is not yet known. No list is empty.
+    /// An entry is obsolete if the stream's `turn` differs.
+    scheduled: HashMap<Option<Path>, VecDeque<StreamKey>>,
 }
 
 impl Streams {
@@ -334,8 +338,11 @@ impl Streams {
         self.by_key.is_empty()
     }
 
-    pub fn count_scheduled(&self, lane: Lane) -> usize {
-        self.scheduled_counts[lane]
+    /// Counts the streams that wait for a path to `hub`, to transmit a message.
+    pub fn count_waiting(&self, hub: HubId) -> usize {
+        let is_match = |path: Path| path.recipient_hub == hub && path.class != TrafficClass::Probe;
+        let lists = self.scheduled.iter().filter(|(path, _)| path.is_some_and(is_match));
+        lists.map(|(_, keys)| keys.len()).sum()
     }
 
     pub fn get(&self, key: &StreamKey) -> Option<&Stream> {
@@ -360,40 +367,39 @@ impl Streams {
 
     /// Gives the stream a turn to transmit, if it has anything to transmit.
     pub fn schedule(&mut self, key: &StreamKey) {
-        self.schedule_on_window(key, None);
+        self.schedule_on_path(key, None);
     }
 
-    pub fn schedule_on_window(&mut self, key: &StreamKey, window: Option<Window>) {
+    pub fn schedule_on_path(&mut self, key: &StreamKey, path: Option<Path>) {
+        let is_probe =
+            |path: Option<Path>| path.is_some_and(|path| path.class == TrafficClass::Probe);
         if let Some(stream) = self.by_key.get_mut(key)
             && stream.has_work()
             && !stream.is_delayed
-            && stream.scheduled_lane.is_none()
+            // A message does not wait behind other streams' probes.
+            && stream.turn.is_none_or(|awaited| is_probe(awaited) && stream.has_due_message())
         {
-            stream.scheduled_lane = Some(get_lane(window));
-            self.scheduled_counts[get_lane(window)] += 1;
-            self.scheduled.entry(window).or_default().push_back(key.clone());
+            stream.turn = Some(path);
+            self.scheduled.entry(path).or_default().push_back(key.clone());
         }
     }
 
-    pub fn iter_awaited_windows(&self) -> impl Iterator<Item = Option<Window>> {
+    pub fn iter_awaited_paths(&self) -> impl Iterator<Item = Option<Path>> {
         self.scheduled.keys().copied()
     }
 
-    pub fn is_awaited(&self, window: Option<Window>) -> bool {
-        self.scheduled.contains_key(&window)
+    pub fn is_awaited(&self, path: Option<Path>) -> bool {
+        self.scheduled.contains_key(&path)
     }
 
-    pub fn pop_scheduled(&mut self, window: Option<Window>) -> Option<StreamKey> {
-        let keys = self.scheduled.get_mut(&window)?;
+    /// Removes the first entry for `path`, and returns it unless it is obsolete.
+    pub fn pop_scheduled(&mut self, path: Option<Path>) -> Option<StreamKey> {
+        let keys = self.scheduled.get_mut(&path)?;
         let key = keys.pop_front()?;
         if keys.is_empty() {
-            self.scheduled.swap_remove(&window);
+            self.scheduled.swap_remove(&path);
         }
-        self.scheduled_counts[get_lane(window)] -= 1;
-        if let Some(stream) = self.by_key.get_mut(&key) {
-            stream.scheduled_lane = None;
-        }
-        Some(key)
+        self.by_key.get_mut(&key)?.turn.take_if(|awaited| *awaited == path).map(|_| key)
     }
 
     pub fn list_matching(&self, is_match: impl Fn(&Stream) -> bool) -> Vec<StreamKey> {

@@ -7,12 +7,11 @@ use zoweave_client::types::{
 };
 use zoweave_protocol::content::{MessageBody, TaskPart};
 use zoweave_protocol::send_identity::{ContentDigest, SendIdentity};
-use zoweave_protocol::wire::Lane;
 use zoweave_protocol::{
     AgentId, Digest, Failure, FailureReason, HubId, MessageId, Name, SendId, Timestamp, codec,
 };
-use zoweave_runtime::Store;
 use zoweave_runtime::store::{AdmissionError, ReservePurpose};
+use zoweave_runtime::{RequestId, Store};
 
 use super::Outbox;
 use super::accounts::{OUTBOX_QUOTA, build_outcome_account};
@@ -26,16 +25,17 @@ use crate::messaging::inbox::{find_answered_expiry, is_claimed};
 use crate::messaging::services::Services;
 use crate::messaging::tasks::{get_request_send_id, set_request_send_id};
 use crate::messaging::usage::Usage;
-use crate::{Context, contacts};
+use crate::{Context, Reply, contacts};
 
 /// Bounds the outbox's memory, at under 1 KiB per stream.
 const MAX_STREAM_COUNT: usize = 262_144;
 
-/// A burst that the link absorbs within this time meets no backpressure.
-const MAX_SATURATION_TIME: Duration = Duration::from_millis(500);
-/// While the link is saturated, streams below this backlog still take messages.
+/// The backlog at which a hub is saturated. Only callers that do not wait for their replies, or a hub
+/// that takes nothing, reach it.
+const MAX_HUB_BACKLOG: Usage = Usage { message_count: 16_384, byte_count: 256 << 20 };
+/// While their hub is saturated, streams below this backlog still take messages.
 const MAX_SATURATED_STREAM_USAGE: Usage = Usage { message_count: 1024, byte_count: 256 << 20 };
-/// While the link is saturated and this many streams wait for it, no stream takes messages.
+/// While a hub is saturated and this many streams wait for it, none of its streams takes messages.
 const MAX_SATURATED_STREAM_COUNT: usize = 1024;
 
 /// A message that an application or a task asks to send.
@@ -124,6 +124,11 @@ impl Outbox {
         items: Vec<PreparedSend>,
     ) -> BatchResults<Outcome> {
         items.into_iter().map(|item| self.send_message(services, item)).collect()
+    }
+
+    /// Replies to the call that has just added messages, once their hubs' backlogs allow it.
+    pub fn reply_to_send(&mut self, context: &mut Context, request: RequestId, reply: Reply) {
+        self.pacing.finish_call(context.io, request, reply);
     }
 
     pub fn send_message(
@@ -264,12 +269,13 @@ impl Outbox {
         )?;
         let stream_key = StreamKey { agent, recipient, queue: submission.queue.clone() };
         let size_bytes = submission.body.size_bytes();
-        if let Err(reason) = self.check_capacity(services, &stream_key, &submission) {
+        let peer = services.pins.get_peer(services.context, recipient);
+        let hub = peer.map(|peer| peer.home).or(submission.hub_hint);
+        if let Err(reason) = self.check_capacity(services, (&stream_key, hub), &submission) {
             self.refusing_streams.insert(stream_key, reason.clone());
             return Err(ApiError::new(ErrorCode::Backpressure, reason));
         }
 
-        let peer = services.pins.get_peer(services.context, recipient);
         let (accepted_at, run_time) = (services.now().wall, services.expiry_time().run_time);
         let expires_at = task_deadline.into_iter().fold(accepted_at + ttl, Ord::min);
         let mut send = SendIdentity {
@@ -327,6 +333,12 @@ impl Outbox {
         self.next_position += 1;
         self.accounts.add_message(recipient, message.size_bytes);
         self.congestion.add_message(&stream_key.to_queue_key());
+        if let Some(hub) = hub {
+            // One slow queue gets refusals instead, which delay no other item of its callers.
+            let now = services.now().monotonic;
+            let is_paced = !self.congestion.has_backlog(now, &stream_key.to_queue_key());
+            self.pacing.add_message(now, hub, size_bytes, is_paced);
+        }
         let store = services.store_mut();
         store.put(&BODIES, &message.position, &submission.body);
         self.expiry.insert_urgent(store, message.deadline().wall, (agent, id));
@@ -343,18 +355,20 @@ impl Outbox {
     fn check_capacity(
         &self,
         services: &Services,
-        key: &StreamKey,
+        (key, hub): (&StreamKey, Option<HubId>),
         submission: &Submission,
     ) -> Result<(), String> {
         let stream = self.streams.get(key);
         let usage = stream.map(|stream| stream.usage).unwrap_or_default();
         let (now, recipient) = (services.now().monotonic, key.recipient);
-        let awaited_lane = stream.and_then(|stream| stream.scheduled_lane);
-        let lane = awaited_lane.unwrap_or(Lane::Bulk);
-        let is_saturated =
-            self.saturated_since[lane].is_some_and(|since| now >= since + MAX_SATURATION_TIME);
-        let is_backlogged = self.streams.count_scheduled(lane) >= MAX_SATURATED_STREAM_COUNT
-            || (awaited_lane.is_some() && usage.has_reached(MAX_SATURATED_STREAM_USAGE));
+        let is_saturated = |hub| {
+            self.pacing.get_backlog(hub).has_reached(MAX_HUB_BACKLOG)
+                && match self.streams.count_waiting(hub) {
+                    0 => false,
+                    MAX_SATURATED_STREAM_COUNT.. => true,
+                    _ => usage.has_reached(MAX_SATURATED_STREAM_USAGE),
+                }
+        };
 
         let (store, size_bytes) = (services.store(), submission.body.size_bytes());
         let uses_reserve = store.is_disk_nearly_full()
@@ -377,8 +391,8 @@ impl Outbox {
             Err(format!(
                 "{MAX_STREAM_COUNT} pairs of agents have pending messages, which is the limit"
             ))
-        } else if is_saturated && is_backlogged {
-            Err("messages are sent faster than the home hub takes them".into())
+        } else if hub.is_some_and(is_saturated) {
+            Err("messages are sent faster than the hubs take them".into())
         } else if let Some(count) = self.congestion.find_full_window(now, &key.to_queue_key()) {
             Err(format!(
                 "messages are sent faster than recipient {recipient} takes them; {count} are pending"

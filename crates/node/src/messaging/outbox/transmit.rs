@@ -3,6 +3,8 @@
 //! The first transmission fixes the recipient's sequence number, in the commit that precedes it.
 //! A recipient that was restored after processing any copy has a fence above that number.
 
+use std::time::Duration;
+
 use zoweave_protocol::content::{MessageContent, RECEIPT_EXPIRY_EXTENSION, TaskPart};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::receipt_token::{ReceiptToken, TokenOffer};
@@ -10,7 +12,7 @@ use zoweave_protocol::send_identity::SendIdentity;
 use zoweave_protocol::settings::MAX_MESSAGE_TTL;
 use zoweave_protocol::wire::Lane;
 use zoweave_protocol::wire::relay::{ProbePurpose, QueueTag};
-use zoweave_protocol::{AgentId, Digest, FailureReason, codec};
+use zoweave_protocol::{AgentId, Digest, FailureReason, HubId, codec};
 use zoweave_runtime::machine::Workers;
 use zoweave_runtime::scheduling::{Cost, Job};
 
@@ -22,13 +24,17 @@ use super::{Outbox, get_task_failure};
 use crate::identity::Agent;
 use crate::messaging::inbox::derive_legacy_send_id;
 use crate::messaging::services::Services;
-use crate::messaging::transport::{Plaintext, SentProbe, Transmission, Transmitter, Window};
+use crate::messaging::transport::{
+    Path, Plaintext, SentProbe, TrafficClass, Transmission, Transmitter,
+};
 use crate::pins::{Peer, Resolution, ResolveError};
 
 /// How many messages a stream transmits before the next stream's turn.
 const MAX_MESSAGES_PER_TURN: usize = 32;
 /// What an envelope adds to a payload, with a notice and a short key log.
 const TYPICAL_OVERHEAD_BYTES: u32 = 2048;
+/// A further copy of a younger message probably replaces a lost one, and its sender is waiting.
+const OLD_COPY_AGE: Duration = Duration::from_secs(10);
 const TRANSMISSION: Job = Job("outbox transmission");
 
 /// Which copies may have been transmitted before the present one.
@@ -79,28 +85,25 @@ impl Outbox {
         services: &mut Services,
         transmitter: &mut Transmitter,
     ) {
-        'rounds: loop {
+        let now = services.now();
+        loop {
             let has_capacity =
-                |window: &Option<_>| window.is_none_or(|window| transmitter.has_capacity(window));
-            let mut windows: Vec<_> =
-                self.streams.iter_awaited_windows().filter(has_capacity).collect();
-            if windows.is_empty() {
-                break;
+                |path: &Option<_>| path.is_none_or(|path| transmitter.has_path_capacity(now, path));
+            let mut paths: Vec<_> =
+                self.streams.iter_awaited_paths().filter(has_capacity).collect();
+            if paths.is_empty() {
+                return;
             }
-            // The step's budget may not reach every link, so no link is always first.
-            rand::seq::SliceRandom::shuffle(windows.as_mut_slice(), &mut services.context.io.rng);
-            for window in windows {
+            // The step's budget may not reach every path, so no path is always first.
+            rand::seq::SliceRandom::shuffle(paths.as_mut_slice(), &mut services.context.io.rng);
+            for path in paths {
                 if !services.context.io.budget.try_charge(TRANSMISSION, Cost::of_rows(1)) {
-                    break 'rounds;
+                    return;
                 }
-                if let Some(key) = self.streams.pop_scheduled(window) {
-                    self.run_turn(services, transmitter, &key, window);
+                if let Some(key) = self.streams.pop_scheduled(path) {
+                    self.run_turn(services, transmitter, &key, path);
                 }
             }
-        }
-        for lane in Lane::TRANSFER_LANES {
-            let since = self.saturated_since[lane].unwrap_or(services.now().monotonic);
-            self.saturated_since[lane] = (self.streams.count_scheduled(lane) > 0).then_some(since);
         }
     }
 
@@ -110,7 +113,7 @@ impl Outbox {
         services: &mut Services,
         transmitter: &mut Transmitter,
         stream_key: &StreamKey,
-        turn_window: Option<Window>,
+        turn_path: Option<Path>,
     ) {
         let StreamKey { agent, recipient, .. } = *stream_key;
         let Some(stream) = self.streams.get(stream_key).filter(|stream| !stream.is_delayed) else {
@@ -122,47 +125,60 @@ impl Outbox {
             return services.identity.prioritize_attach(agent);
         };
         let peer = match resolution {
-            Resolution::Pending => return,
+            Resolution::Pending => return self.pacing.add_lookup(recipient, stream.hub),
             Resolution::Ready(peer) => Ok(peer),
             Resolution::Failed(ResolveError::Duplicitous) => Err(FailureReason::Duplicitous),
             Resolution::Failed(ResolveError::Retired) => Err(FailureReason::Retired),
             Resolution::Failed(ResolveError::Unknown) => Err(FailureReason::UnknownRecipient),
         };
-        let mut window = (link, Lane::Bulk);
+        let recipient_hub = peer.map_or(stream.hub.unwrap_or(HubId::MIN), |peer| peer.home);
+        let now = services.now();
+        let bulk_class = match stream.usage.message_count {
+            _ if self.congestion.is_slow(now.monotonic, &stream_key.to_queue_key()) => {
+                TrafficClass::SlowRecipient
+            }
+            1 => TrafficClass::LoneMessage,
+            _ => TrafficClass::Stream,
+        };
+        let mut path = Path { link, recipient_hub, class: bulk_class };
         for _ in 0..MAX_MESSAGES_PER_TURN {
             let Some(stream) = self.streams.get_mut(stream_key) else { return };
-            let next = if stream.has_due_probe() {
-                None
-            } else {
-                stream.peek_next(services.store(), agent)
-            };
-            window.1 = match &next {
-                Some((id, message)) => transmitter.select_lane(
-                    link,
-                    message.build_envelope_key((agent, *id)),
-                    message.size_bytes,
-                ),
-                None if stream.has_due_probe() => Lane::Bulk,
+            let next = stream.peek_next(services.store(), agent);
+            path.class = match &next {
+                None if stream.has_due_probe() => TrafficClass::Probe,
                 None => return,
+                _ if stream.has_due_probe() => bulk_class,
+                Some((id, message)) => {
+                    let key = message.build_envelope_key((agent, *id));
+                    let is_old =
+                        message.created_at.is_none_or(|time| time + OLD_COPY_AGE <= now.wall);
+                    match transmitter.select_lane(link, key, message.size_bytes) {
+                        Lane::Background => TrafficClass::LargeMessage,
+                        _ if is_old && message.recipient_sequence_number.is_some() => {
+                            TrafficClass::OldCopy
+                        }
+                        _ => bulk_class,
+                    }
+                }
             };
-            let has_turn = turn_window == Some(window) || !self.streams.is_awaited(Some(window));
-            if !has_turn || !transmitter.has_capacity(window) {
+            let has_turn = turn_path == Some(path) || !self.streams.is_awaited(Some(path));
+            if !has_turn || !transmitter.has_path_capacity(now, path) {
                 break;
             }
             services.context.io.budget.charge(TRANSMISSION, Cost::of_rows(2));
-            if let Some((id, message)) = next {
-                if !self.advance_stream(services, transmitter, (agent, id), message, peer, window.1)
-                {
+            let has_due_probe = self.streams.get(stream_key).is_some_and(Stream::has_due_probe);
+            if let Some((id, message)) = next.filter(|_| !has_due_probe) {
+                if !self.advance_stream(services, transmitter, (agent, id), message, peer, path) {
                     return;
                 }
             } else {
-                self.send_due_probe(services, transmitter, stream_key, peer);
+                self.send_due_probe(services, transmitter, stream_key, (peer, path));
             }
             if services.context.io.budget.is_exhausted(TRANSMISSION) {
                 break;
             }
         }
-        self.streams.schedule_on_window(stream_key, Some(window));
+        self.streams.schedule_on_path(stream_key, Some(path));
     }
 
     /// Transmits or fails the next message of its stream. Returns false if it must wait for credit.
@@ -173,7 +189,7 @@ impl Outbox {
         key @ (agent, id): OutboxKey,
         mut message: PendingMessage,
         mut peer: Result<Peer, FailureReason>,
-        lane: Lane,
+        path: Path,
     ) -> bool {
         let now = services.expiry_time();
         let is_overdue = message.deadline().has_passed_at(now) || self.is_cut_off(&message);
@@ -202,7 +218,7 @@ impl Outbox {
                     transmitter,
                     key,
                     message,
-                    peer,
+                    (peer, Path { class: TrafficClass::Probe, ..path }),
                     ProbePurpose::RequestCredit { size_bytes },
                 );
             }
@@ -213,7 +229,7 @@ impl Outbox {
         match peer {
             Err(reason) => self.schedule_failure(services, key, &message, reason),
             Ok(peer) if is_live => {
-                self.transmit_message(services, transmitter, key, message, peer, lane)
+                self.transmit_message(services, transmitter, key, message, peer, path)
             }
             Ok(_) if is_overdue => {
                 self.fail_message(services, key, &message, FailureReason::Expired)
@@ -228,7 +244,7 @@ impl Outbox {
         services: &mut Services,
         transmitter: &mut Transmitter,
         stream_key: &StreamKey,
-        peer: Result<Peer, FailureReason>,
+        (peer, path): (Result<Peer, FailureReason>, Path),
     ) {
         let Some(stream) = self.streams.get_mut(stream_key) else { return };
         // The stream's messages fail in their turns.
@@ -244,7 +260,7 @@ impl Outbox {
         };
         // The probe could overtake a copy that the hub has not answered.
         if !transmitter.is_unanswered(message.build_envelope_key(key)) {
-            self.send_probe(services, transmitter, key, message, peer, purpose);
+            self.send_probe(services, transmitter, key, message, (peer, path), purpose);
         }
     }
 
@@ -254,13 +270,13 @@ impl Outbox {
         transmitter: &mut Transmitter,
         key: OutboxKey,
         message: PendingMessage,
-        peer: Peer,
+        (peer, path): (Peer, Path),
         purpose: ProbePurpose,
     ) {
         let queue_tag = self.compute_queue_tag(services, &message);
         let probe =
             SentProbe { key: message.build_envelope_key(key), queue: message.queue, purpose };
-        transmitter.queue_probe(services, probe, &peer, message.expires_at, queue_tag);
+        transmitter.queue_probe(services, (probe, path), &peer, message.expires_at, queue_tag);
     }
 
     /// The secret keeps hubs from guessing a queue's name, or matching it between recipients.
@@ -321,6 +337,7 @@ impl Outbox {
             expires_at: message.expires_at,
             awaited_version: Some(services.identity.request_confirmation(services.context, agent)),
             receipt: None,
+            path: None,
         };
         transmitter.queue_transmission(
             services,
@@ -336,7 +353,7 @@ impl Outbox {
         key: OutboxKey,
         mut message: PendingMessage,
         peer: Peer,
-        lane: Lane,
+        path: Path,
     ) {
         let (agent, _) = key;
         let queue_tag = self.compute_queue_tag(services, &message);
@@ -355,6 +372,8 @@ impl Outbox {
 
         let mut token_offer = None;
         if message.recipient_sequence_number.is_none() {
+            let now = services.now().monotonic;
+            self.pacing.record_first_transmission(now, peer.home, message.size_bytes);
             let token = ReceiptToken(services.context.io.generate_bytes());
             token_offer = Some(TokenOffer { token, recipient_fence: peer.fence });
             let receipt_expires_at = message.expires_at + RECEIPT_EXPIRY_EXTENSION;
@@ -391,7 +410,8 @@ impl Outbox {
         };
         let transmission = Transmission {
             link,
-            lane,
+            lane: path.lane(),
+            path: Some(path),
             key: envelope_key,
             queue: message.queue.clone(),
             queue_tag,

@@ -67,11 +67,15 @@ impl TaskCommands {
         let reply = match command {
             TasksCommand::Submit(batch) => {
                 let results = apply_submissions(services, outbox, batch);
-                return hold_reply(services, request, results.into());
+                return match services.tasks.confirmations.is_required() {
+                    true => hold_reply(services, request, results.into()),
+                    false => outbox.reply_to_send(services.context, request, results.into()),
+                };
             }
             TasksCommand::Open(items) => {
                 let results = items.into_iter().map(|item| open_task(services, outbox, item));
-                results.collect::<BatchResults<_>>().into()
+                let reply = results.collect::<BatchResults<_>>().into();
+                return outbox.reply_to_send(services.context, request, reply);
             }
             TasksCommand::Update(updates) => {
                 let deadline = now + ATTACH_TIMEOUT;

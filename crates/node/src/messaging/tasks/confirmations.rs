@@ -35,6 +35,11 @@ struct HeldReply {
 }
 
 impl Confirmations {
+    /// Whether the current call's reply must wait for a confirmation.
+    pub fn is_required(&self) -> bool {
+        !self.required_versions.is_empty()
+    }
+
     pub fn next_timeout(&self) -> Option<Instant> {
         self.held_replies.first().map(|held| held.deadline)
     }

@@ -6,13 +6,15 @@
 mod batch_worker;
 mod credentials;
 mod opening;
+mod path;
 mod receipt_tokens;
 mod receipts;
 mod receiver;
 mod sealing;
 mod transmitter;
 
+pub(super) use self::path::{Path, TrafficClass};
 pub(super) use self::receipts::{Receipt, ReceiptQueue, transmit_receipts};
 pub(super) use self::receiver::{AcceptedMessage, Receiver};
 pub(super) use self::sealing::Plaintext;
-pub(super) use self::transmitter::{InFlight, SentProbe, Transmission, Transmitter, Window};
+pub(super) use self::transmitter::{InFlight, SentProbe, Transmission, Transmitter};

@@ -240,6 +240,7 @@ pub fn transmit_receipts(services: &mut Services, transmitter: &mut Transmitter)
             expires_at,
             awaited_version: None,
             receipt: Some(receipt),
+            path: None,
         };
         let plaintext = match services.receipts.tokens.take_token(&receipt, &attached) {
             Some(token) => Plaintext::Token(token),

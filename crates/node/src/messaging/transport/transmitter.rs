@@ -1,23 +1,24 @@
-//! Keeps the node's messages, receipts and probes within each link's window.
+//! Keeps the node's messages, receipts and probes within each link's window, and its messages and
+//! probes within each path's.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use zoweave_protocol::collections::{Entry, HashMap, HashSet};
 use zoweave_protocol::wire::lane::{Lane, PerLane};
 use zoweave_protocol::wire::relay::{
-    MESSAGE_ACK_DELAY_MS, Probe, ProbePurpose, QueueTag, RECEIPT_ACK_DELAY_MS, Transfer,
-    TransferAck, TransferAnswer, WINDOW_BYTES,
+    Credit, MAX_QUEUEING_DELAY, MESSAGE_ACK_DELAY_MS, Probe, ProbePurpose, QueueTag,
+    RECEIPT_ACK_DELAY_MS, Transfer, TransferAck, TransferAnswer, WINDOW_BYTES,
 };
 use zoweave_protocol::{
-    AgentId, Envelope, EnvelopeHeader, EnvelopeKey, EnvelopeKind, Instant, MessageId, Name,
+    AgentId, Envelope, EnvelopeHeader, EnvelopeKey, EnvelopeKind, Instant, MessageId, Name, Now,
     StateVersion, Timestamp,
 };
 use zoweave_runtime::LinkId;
-use zoweave_runtime::flow_control::{SendWindow, Unanswered};
+use zoweave_runtime::flow_control::{CongestionWindow, SendWindow, Unanswered};
 use zoweave_runtime::store::StoreError;
 
 use super::sealing::{Plaintext, SealingError, SealingQueue, build_header};
-use super::{Receipt, ReceiptQueue};
+use super::{Path, Receipt, ReceiptQueue};
 use crate::Context;
 use crate::identity::Agent;
 use crate::messaging::services::Services;
@@ -27,9 +28,11 @@ use crate::pins::Peer;
 const MAX_TOTAL_WINDOW_BYTES: usize = 4 * WINDOW_BYTES;
 /// What sealing adds to the content at most, apart from a long key log. The window counts it until then.
 const MAX_OVERHEAD_BYTES: usize = 7 << 10;
+/// What a message or a probe takes of a congestion window beyond its payload. It stands for the hops' work.
+const PATH_OVERHEAD_BYTES: usize = 1024;
 
 /// Names a send window.
-pub type Window = (LinkId, Lane);
+type Window = (LinkId, Lane);
 
 /// One copy of a message or receipt, before sealing.
 pub struct Transmission {
@@ -45,6 +48,8 @@ pub struct Transmission {
     pub awaited_version: Option<StateVersion>,
     /// `None` for a message.
     pub receipt: Option<Receipt>,
+    /// `None` for a receipt, a withdrawal or a file's envelope, which no congestion delays.
+    pub path: Option<Path>,
 }
 
 /// A transmission with its tag and its envelope.
@@ -65,10 +70,20 @@ pub enum InFlight {
     File,
 }
 
+struct WindowEntry {
+    in_flight: InFlight,
+    /// With the bytes that the entry takes of that path's window.
+    path: Option<(Path, usize)>,
+}
+
 #[derive(Default)]
 pub struct Transmitter {
     pub sealing: SealingQueue,
-    windows: HashMap<LinkId, SendWindow<InFlight>>,
+    windows: HashMap<LinkId, SendWindow<WindowEntry>>,
+    paths: HashMap<Path, CongestionWindow>,
+    /// The shares of the paths' windows that answers with scarce credit free later. A hub that stores a
+    /// message answers at once, so even the smallest window would not limit the rate.
+    delayed_releases: VecDeque<(Instant, Path, usize)>,
     total_bytes: PerLane<usize>,
     /// How many copies of each message are in the windows.
     unanswered_messages: HashMap<(AgentId, MessageId), u32>,
@@ -85,6 +100,11 @@ impl Transmitter {
                 .windows
                 .get(&link)
                 .is_none_or(|window| window.unanswered_bytes(lane) < WINDOW_BYTES)
+    }
+
+    pub fn has_path_capacity(&self, now: Now, path: Path) -> bool {
+        self.paths.get(&path).is_none_or(|window| window.has_capacity(now))
+            && self.has_capacity((path.link, path.lane()))
     }
 
     pub fn select_lane(&mut self, link: LinkId, key: EnvelopeKey, payload_bytes: u32) -> Lane {
@@ -123,9 +143,10 @@ impl Transmitter {
             .map_or(InFlight::Message(key, transmission.queue.clone()), |receipt| {
                 InFlight::Receipt(Box::new(receipt))
             });
-        let size_bytes = plaintext.size_bytes() + MAX_OVERHEAD_BYTES;
-        let tag =
-            self.reserve_tag(services.now().monotonic, (link, lane), key, size_bytes, in_flight);
+        let (now, size_bytes) = (services.now().monotonic, plaintext.size_bytes());
+        let path = transmission.path.and_then(|path| self.charge_path(now, path, size_bytes));
+        let entry = WindowEntry { in_flight, path };
+        let tag = self.reserve_tag(now, (link, lane), key, size_bytes + MAX_OVERHEAD_BYTES, entry);
         self.sealing.push(tag, transmission, plaintext);
     }
 
@@ -139,7 +160,8 @@ impl Transmitter {
     ) {
         let Transmission { link, lane, key, .. } = transmission;
         let size_bytes = plaintext.size_bytes() + MAX_OVERHEAD_BYTES;
-        let tag = self.reserve_tag(now, (link, lane), key, size_bytes, InFlight::File);
+        let entry = WindowEntry { in_flight: InFlight::File, path: None };
+        let tag = self.reserve_tag(now, (link, lane), key, size_bytes, entry);
         self.sealing.push(tag, transmission, plaintext);
     }
 
@@ -147,7 +169,7 @@ impl Transmitter {
     pub fn queue_probe(
         &mut self,
         services: &Services,
-        probe: SentProbe,
+        (probe, path): (SentProbe, Path),
         peer: &Peer,
         expires_at: Timestamp,
         queue_tag: QueueTag,
@@ -156,8 +178,27 @@ impl Transmitter {
         let attached = services.identity.get_attached(key.sender).expect("the sender is attached");
         let (header, link) = (build_header(key, &attached, peer, expires_at), attached.link);
         let (now, in_flight) = (services.now().monotonic, InFlight::Probe(Box::new(probe)));
-        let tag = self.reserve_tag(now, (link, Lane::Bulk), key, Probe::SIZE_BYTES, in_flight);
+        let entry = WindowEntry { in_flight, path: self.charge_path(now, path, 0) };
+        let tag = self.reserve_tag(now, (link, Lane::Bulk), key, Probe::SIZE_BYTES, entry);
         self.windows[&link].push_probe(Probe { tag, queue_tag, purpose, header });
+    }
+
+    fn charge_path(
+        &mut self,
+        now: Instant,
+        path: Path,
+        size_bytes: usize,
+    ) -> Option<(Path, usize)> {
+        if !self.paths.contains_key(&path) {
+            let window = path.create_window()?;
+            if self.paths.len() == self.paths.capacity() {
+                self.paths.retain(|_, window| !window.is_idle(now));
+            }
+            self.paths.insert(path, window);
+        }
+        let size_bytes = size_bytes + PATH_OVERHEAD_BYTES;
+        self.paths[&path].add_transfer(size_bytes);
+        Some((path, size_bytes))
     }
 
     fn reserve_tag(
@@ -166,19 +207,22 @@ impl Transmitter {
         (link, lane): Window,
         key: EnvelopeKey,
         size_bytes: usize,
-        in_flight: InFlight,
+        entry: WindowEntry,
     ) -> u64 {
-        if let InFlight::Message(..) = in_flight {
+        if let InFlight::Message(..) = entry.in_flight {
             *self.unanswered_messages.entry((key.sender, key.message_id)).or_default() += 1;
         }
         self.total_bytes[lane] += size_bytes;
         self.active_links.insert(link);
-        self.windows.entry(link).or_default().reserve_tag(now, key, lane, size_bytes, in_flight)
+        self.windows.entry(link).or_default().reserve_tag(now, key, lane, size_bytes, entry)
     }
 
-    fn release_entry(&mut self, entry: &Unanswered<InFlight>) {
+    fn release_entry(&mut self, entry: &Unanswered<WindowEntry>) {
+        if let Some((path, size_bytes)) = entry.state.path {
+            self.paths[&path].remove_transfer(size_bytes);
+        }
         self.total_bytes[entry.lane] -= entry.size_bytes;
-        if let InFlight::Message(key, _) = entry.state
+        if let InFlight::Message(key, _) = entry.state.in_flight
             && let Entry::Occupied(mut count) =
                 self.unanswered_messages.entry((key.sender, key.message_id))
         {
@@ -258,9 +302,11 @@ impl Transmitter {
     }
 
     fn push_transfer(&mut self, (tag, transmission, envelope): Sealed) {
-        let Transmission { link, lane, key, queue_tag, .. } = transmission;
+        let Transmission { link, lane, key, queue_tag, path, .. } = transmission;
         let Some(window) = self.windows.get_mut(&link) else { return };
+        let path_window = path.and_then(|path| self.paths.get(&path));
         let ack_delay_ms = match key.kind {
+            _ if path_window.is_some_and(CongestionWindow::needs_prompt_answer) => 0,
             EnvelopeKind::Message | EnvelopeKind::FileRequest | EnvelopeKind::FileResponse => {
                 MESSAGE_ACK_DELAY_MS
             }
@@ -288,20 +334,46 @@ impl Transmitter {
         }
     }
 
-    /// Frees the answered transfers' and probes' shares of the window.
+    /// Frees the answered transfers' and probes' shares of the windows. Scarce credit shrinks a path's
+    /// window only if `obeys_credit`.
     pub fn remove_answered(
         &mut self,
-        now: Instant,
+        now: Now,
         link: LinkId,
         acks: Vec<TransferAck>,
-    ) -> Vec<(Unanswered<InFlight>, TransferAnswer)> {
-        let answered = self
+        obeys_credit: bool,
+    ) -> Vec<(InFlight, TransferAnswer)> {
+        let mut answered = self
             .windows
             .get_mut(&link)
-            .map(|window| window.remove_answered(now, acks))
+            .map(|window| window.remove_answered(now.monotonic, acks))
             .unwrap_or_default();
-        answered.iter().for_each(|(entry, _)| self.release_entry(entry));
-        answered
+        for (entry, answer) in &mut answered {
+            let is_congested = obeys_credit && *answer == TransferAnswer::Accepted(Credit::Scarce);
+            let path = entry.state.path.map(|(path, _)| path);
+            if let Some((path, size_bytes)) = entry.state.path.take_if(|_| is_congested) {
+                let time = now.monotonic + MAX_QUEUEING_DELAY;
+                self.delayed_releases.push_back((time, path, size_bytes));
+            }
+            self.release_entry(entry);
+            if let Some(path) = path {
+                let latency = now.monotonic.duration_since(entry.sent_at);
+                self.paths[&path].record_answer(now, latency, is_congested);
+            }
+        }
+        answered.into_iter().map(|(entry, answer)| (entry.state.in_flight, answer)).collect()
+    }
+
+    pub fn release_due_shares(&mut self, now: Instant) {
+        while let Some((_, path, size_bytes)) =
+            self.delayed_releases.pop_front_if(|(time, ..)| *time <= now)
+        {
+            self.paths[&path].remove_transfer(size_bytes);
+        }
+    }
+
+    pub fn next_release_time(&self) -> Option<Instant> {
+        self.delayed_releases.front().map(|(time, ..)| *time)
     }
 
     /// Queues a closed link's unanswered receipts again. The next attach resends its messages.
@@ -312,10 +384,12 @@ impl Transmitter {
             self.windows.swap_remove(&link).unwrap_or_default().remove_entries(.., |_| true)
         {
             self.release_entry(&entry);
-            if let InFlight::Receipt(receipt) = entry.state {
+            if let InFlight::Receipt(receipt) = entry.state.in_flight {
                 receipts.push_unanswered(*receipt, now.duration_since(entry.sent_at));
             }
         }
+        self.paths.retain(|path, _| path.link != link);
+        self.delayed_releases.retain(|(_, path, _)| path.link != link);
         assert!(
             !self.windows.is_empty() || self.total_bytes.0 == [0; 3],
             "total_bytes is {:?} without a window",

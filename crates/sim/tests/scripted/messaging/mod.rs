@@ -18,6 +18,7 @@ mod markers;
 mod missing_predecessors;
 mod offline_senders;
 mod order;
+mod overload;
 mod receipt_tokens;
 mod resend;
 mod resource_properties;

@@ -1,0 +1,49 @@
+//! Names the congestion windows of a link.
+
+use zoweave_protocol::HubId;
+use zoweave_protocol::wire::Lane;
+use zoweave_runtime::LinkId;
+use zoweave_runtime::flow_control::{CongestionWindow, LatencyTarget};
+
+/// The traffic that shares one congestion window, and one queue of streams.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Path {
+    pub link: LinkId,
+    pub recipient_hub: HubId,
+    pub class: TrafficClass,
+}
+
+/// A message waits only behind messages of its own class.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum TrafficClass {
+    /// The only pending message of its stream.
+    LoneMessage,
+    Stream,
+    /// For a recipient whose credit was recently scarce.
+    SlowRecipient,
+    /// A further copy of an old message, which a hub probably stores already.
+    OldCopy,
+    /// Of a stream that has no message to transmit.
+    Probe,
+    /// On the background lane, where only the link's window applies.
+    LargeMessage,
+}
+
+impl Path {
+    pub fn lane(self) -> Lane {
+        if self.class == TrafficClass::LargeMessage { Lane::Background } else { Lane::Bulk }
+    }
+
+    pub(super) fn create_window(self) -> Option<CongestionWindow> {
+        use TrafficClass::*;
+        let (target, initial_bytes) = match self.class {
+            // A burst of 1,000 small messages takes one round trip.
+            Stream => (LatencyTarget::FOREGROUND, 2560 << 10),
+            LoneMessage => (LatencyTarget::FOREGROUND, 1 << 20),
+            SlowRecipient => (LatencyTarget::FOREGROUND, 256 << 10),
+            OldCopy | Probe => (LatencyTarget::BACKGROUND, 256 << 10),
+            LargeMessage => return None,
+        };
+        Some(CongestionWindow::new(target, initial_bytes))
+    }
+}

@@ -1,0 +1,106 @@
+//! The excess of an overload waits with its application, and other mail does not wait behind it.
+
+use zoweave_sim::StopKind;
+
+use super::*;
+
+const BYTES_PER_SECOND: u64 = 3_000_000;
+const BATCH_SIZE: usize = 500;
+
+fn build_request(recipient: &Agent) -> SendRequest {
+    SendRequest::new(recipient.address.clone(), "x".repeat(1024))
+}
+
+fn count_stored(simulation: &mut Simulation) -> u64 {
+    [0, 1].map(|hub| simulation.get_hub_status(hub).relay.stored_count).iter().sum()
+}
+
+fn measure_delivery(simulation: &mut Simulation, sender: &Agent, recipient: &Agent) -> Duration {
+    let start = simulation.now();
+    let message = simulation.send_message(sender, recipient, "urgent");
+    simulation.assert_delivered(message);
+    simulation.now().duration_since(start)
+}
+
+#[test]
+fn application_is_slowed_to_the_rate_of_each_bottleneck_and_hubs_do_not_store_the_excess() {
+    for (sender, receiver) in flow_control::PATH {
+        let (mut simulation, alice, bob) = start_pair();
+        simulation.set_bandwidth(sender, receiver, BYTES_PER_SECOND);
+        let recipients = Vec::from_iter(
+            (0..10).map(|index| simulation.create_agent(bob.node, &format!("bob-{index}"))),
+        );
+        let start = simulation.now();
+        let (mut accepted_count, mut recipients) = (0, recipients.iter().cycle());
+        while accepted_count < 10_000 {
+            let request = build_request(recipients.next().unwrap());
+            accepted_count += send_burst(&mut simulation, &alice, &request, BATCH_SIZE);
+            simulation.run_for(Duration::from_millis(10));
+        }
+        let pending_count = simulation.get_queue_sizes(alice.node).outbox_message_count;
+        assert!(pending_count < 4000, "{sender:?}: {pending_count}");
+        while simulation.get_queue_sizes(alice.node).outbox_message_count > 0 {
+            simulation.run_for(Duration::from_millis(50));
+        }
+
+        // The initial windows can exceed what so slow a link carries before a hub's timeout.
+        let stored_count = count_stored(&mut simulation);
+        assert!(stored_count < 3000, "{sender:?}: {stored_count}");
+        let byte_count = simulation.get_hub_status(1).relay.received_bytes;
+        let rate = byte_count as f64 / simulation.now().duration_since(start).as_secs_f64();
+        assert!(rate > 0.9 * BYTES_PER_SECOND as f64, "{sender:?}: {rate}");
+    }
+}
+
+#[test]
+fn calls_do_not_wait_for_a_hub_that_takes_nothing() {
+    let (mut simulation, alice, bob) = start_pair();
+    measure_delivery(&mut simulation, &alice, &bob);
+    simulation.set_frame_filter(|_, _, frame| match frame {
+        Frame::Relay(RelayFrame::Transfer(_)) => FrameAction::Hold,
+        _ => FrameAction::Deliver,
+    });
+    let start = simulation.now();
+    for _ in 0..12 {
+        assert_eq!(
+            send_burst(&mut simulation, &alice, &build_request(&bob), BATCH_SIZE),
+            BATCH_SIZE
+        );
+    }
+    assert!(simulation.now().duration_since(start) < Duration::from_millis(1500));
+}
+
+#[test]
+fn backlog_of_a_restarted_or_rotated_sender_does_not_delay_other_mail() {
+    for is_rotation in [false, true] {
+        let (mut simulation, alice, bob) = start_pair();
+        let (neighbor_node, other_node) = (simulation.add_node(0), simulation.add_node(1));
+        simulation.start_stopped_hosts();
+        let carol = simulation.create_agent(neighbor_node, "carol");
+        let dave = simulation.create_agent(other_node, "dave");
+        measure_delivery(&mut simulation, &carol, &dave);
+        simulation.stop_host(BOB_NODE, StopKind::Graceful);
+        for _ in 0..16 {
+            send_burst(&mut simulation, &alice, &build_request(&bob), BATCH_SIZE);
+        }
+        simulation.run_for(Duration::from_secs(15));
+        assert_eq!(simulation.get_hub_status(1).backlog.total.envelope_count, 8000);
+
+        simulation.set_bandwidth(Host::Hub(0), BOB_HUB, BYTES_PER_SECOND);
+        if is_rotation {
+            simulation.submit_rotation(&alice, Default::default());
+        } else {
+            simulation.restart_host(ALICE_NODE, StopKind::Graceful);
+        }
+        simulation.run_for(Duration::from_secs(1));
+        for _ in 0..5 {
+            let latency = measure_delivery(&mut simulation, &carol, &dave);
+            assert!(latency < Duration::from_millis(250), "is_rotation={is_rotation}: {latency:?}");
+        }
+        simulation.run_for(Duration::from_secs(6));
+        assert_eq!(simulation.get_hub_status(0).relay.stored_count, 0);
+        simulation.start_host(BOB_NODE);
+        simulation.run_for(Duration::from_secs(10));
+        assert_eq!(list_handled_payloads(&simulation, bob.node).len(), 8000);
+    }
+}
