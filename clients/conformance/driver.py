@@ -88,6 +88,7 @@ class Driver(RecordingProcess):
         lease_ms: int = 60_000,
         redeliver: bool = False,
         max_attempts: int = 5,
+        **options: object,
     ) -> None:
         assert (
             self.run_command(
@@ -96,6 +97,7 @@ class Driver(RecordingProcess):
                 lease_ms=lease_ms,
                 redeliver=redeliver,
                 max_attempts=max_attempts,
+                **options,
             )
             is None
         )

@@ -26,7 +26,7 @@ receipt and changes how copies replace each other.
 
 ## Tests
 
-`test_tasks_can_be_read_one_at_a_time` in `tests/regressions/test_libraries.py`, with 12 and 20 tasks of one worker, and with 10 workers.
+`test_tasks_can_be_read_one_at_a_time` in `tests/regressions/test_libraries.py`, with 12 and 20 tasks of one worker, and with 16 workers.
 
 ## Remaining
 

@@ -99,7 +99,7 @@ def test_handle_is_readable_after_the_node_has_deleted_its_task(node):
         node.start()
 
 
-@pytest.mark.parametrize(("worker_count", "task_count"), [(1, 12), (1, 20), (10, 1)])
+@pytest.mark.parametrize(("worker_count", "task_count"), [(1, 12), (1, 20), (16, 1)])
 def test_tasks_can_be_read_one_at_a_time(cluster, node, worker_count, task_count):
     peer = cluster.start_node("peer", cluster.hubs[1])
     Volume(node, 300)
@@ -112,7 +112,10 @@ def test_tasks_can_be_read_one_at_a_time(cluster, node, worker_count, task_count
         async with zoweave.AsyncClient(*get_credentials(node)) as client:
             agent = await client.open_agent("alice")
             addresses = [worker.address for worker in workers] * task_count
-            for task in [await agent.open_task(address, "flood") for address in addresses]:
+            tasks = [await agent.open_task(address, "flood") for address in addresses]
+            # The writers fill their windows first.
+            await asyncio.sleep(5)
+            for task in reversed(tasks):
                 update_counts.append(sum([1 async for _ in task]))
 
     with suppress(TimeoutError):

@@ -35,7 +35,7 @@ async def run_command(
     payloads = map(records.decode_payload, command.get("payloads", []))
     match command["command"]:
         case "serve":
-            agent.serve(
+            (client if "concurrency_per_agent" in command else agent).serve(
                 handle_message,
                 on_task=partial(handle_task, agent),
                 **records.build_serve_options(command),
@@ -205,6 +205,23 @@ async def handle_task(
             await subtask.wait_for_result()
             await subtask.cancel()
             return "done"
+        case "retry":
+            await task.write(f"attempt {request.attempt}")
+            records.retry_early_attempt(request)
+            return "done"
+        case "approve":
+            answers = request.checkpoint or []
+            if request.checkpoint is not None:
+                answers.append((await anext(task)).payload)
+            if len(answers) == 2:
+                return ",".join(answers)
+            await task.write("output")
+            await task.suspend(("first", "second")[len(answers)], answers)
+            return "ignored"
+        case "parent":
+            child = await agent.open_task(request.headers["to"], "block", parent=task.id)
+            await task.suspend(child.id, "")
+            return "ignored"
         case "block":
             try:
                 await task.send_update("started", state="working")

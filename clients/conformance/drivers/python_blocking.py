@@ -34,7 +34,7 @@ def run_command(client: zoweave.Client, agent: zoweave.Agent, command: dict[str,
     payloads = map(records.decode_payload, command.get("payloads", []))
     match command["command"]:
         case "serve":
-            agent.serve(
+            (client if "concurrency_per_agent" in command else agent).serve(
                 handle_message,
                 on_task=partial(handle_task, agent),
                 **records.build_serve_options(command),
@@ -201,6 +201,23 @@ def handle_task(agent: zoweave.Agent, request: zoweave.Message, task: zoweave.Ta
             subtask.wait_for_result()
             subtask.cancel()
             return "done"
+        case "retry":
+            task.write(f"attempt {request.attempt}")
+            records.retry_early_attempt(request)
+            return "done"
+        case "approve":
+            answers = request.checkpoint or []
+            if request.checkpoint is not None:
+                answers.append(next(iter(task)).payload)
+            if len(answers) == 2:
+                return ",".join(answers)
+            task.write("output")
+            task.suspend(("first", "second")[len(answers)], answers)
+            return "ignored"
+        case "parent":
+            child = agent.open_task(request.headers["to"], "block", parent=task.id)
+            task.suspend(child.id, "")
+            return "ignored"
         case "block":
             task.send_update("started", state="working")
             records.print_record("interrupted", task.interrupted.wait())

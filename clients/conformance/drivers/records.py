@@ -34,12 +34,15 @@ def build_task_options(command: dict[str, Any]) -> zoweave.TaskOptions:
 
 
 def build_serve_options(command: dict[str, Any]) -> zoweave.ServeOptions:
-    return {
+    options: zoweave.ServeOptions = {
         "concurrency": command["concurrency"],
         "lease": command["lease_ms"] / 1000,
         "redeliver": command["redeliver"],
         "max_attempts": command["max_attempts"],
     }
+    if "concurrency_per_agent" in command:
+        options["concurrency_per_agent"] = command["concurrency_per_agent"]
+    return options
 
 
 def describe_error(error: BaseException) -> dict[str, object]:
@@ -90,8 +93,15 @@ def record_handler_run(message: zoweave.Message) -> None:
         print_record("handled", encode_payload(payload))
     if payload == "stall":
         time.sleep(5)
+    if payload == "retry":
+        retry_early_attempt(message)
     if payload == "fail":
         raise RuntimeError("requested failure")
+
+
+def retry_early_attempt(message: zoweave.Message) -> None:
+    if message.attempt < 3:
+        raise zoweave.RetryLaterError(int(message.headers.get("delay-ms", 0)) / 1000)
 
 
 def print_record(kind: str, value: object) -> None:

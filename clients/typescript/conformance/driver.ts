@@ -10,6 +10,7 @@ import {
   DeliveryError,
   ExactNumber,
   type Message,
+  RetryLaterError,
   type Task,
   TaskError,
   TaskRestartedError,
@@ -23,6 +24,7 @@ type Command =
   | {
       command: "serve";
       concurrency: number;
+      concurrency_per_agent?: number;
       lease_ms: number;
       redeliver: boolean;
       max_attempts: number;
@@ -65,7 +67,8 @@ async function runCommand(command: Command): Promise<unknown> {
   switch (command.command) {
     case "serve": {
       const { concurrency, lease_ms: leaseMs, redeliver } = command;
-      agent.serve({
+      (command.concurrency_per_agent ? client : agent).serve({
+        concurrencyPerAgent: command.concurrency_per_agent,
         onMessage: handleMessage,
         onTask: handleTask,
         concurrency,
@@ -193,6 +196,7 @@ async function handleMessage(message: Message): Promise<unknown> {
   if (!(typeof payload === "string" && payload.startsWith("x")))
     printRecord("handled", encodePayload(message));
   if (payload === "stall") Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 5000);
+  if (payload === "retry") retryEarlyAttempt(message);
   if (payload === "fail") throw new Error("requested failure");
   if (payload === "block") await resumed;
   return payload;
@@ -264,12 +268,32 @@ async function handleTask(request: Message, task: Task): Promise<unknown> {
       await subtask.cancel();
       return "done";
     }
+    case "retry":
+      await task.write(`attempt ${request.attempt}`);
+      retryEarlyAttempt(request);
+      return "done";
+    case "approve": {
+      const answers = (request.checkpoint ?? []) as unknown[];
+      if (request.checkpoint) answers.push((await task.receiveUpdate())?.payload);
+      if (answers.length === 2) return answers.join();
+      await task.write("output");
+      await task.suspend(["first", "second"][answers.length], answers);
+      return "ignored";
+    }
+    case "parent": {
+      const child = await agent.openTask(request.headers.to!, "block", { parent: task.id });
+      return task.suspend(child.id, "");
+    }
     case "block":
       await Promise.all([once(task.signal, "abort"), task.sendUpdate("started", "working")]);
       return printRecord("interrupted", true);
     default:
       throw new Error("requested failure");
   }
+}
+
+function retryEarlyAttempt({ attempt, headers }: Message): void {
+  if (attempt < 3) throw new RetryLaterError(Number(headers["delay-ms"] ?? 0));
 }
 
 async function writeTokens(task: Task, { rate, count }: Tokens): Promise<string> {

@@ -5,10 +5,10 @@ import { ApiError, ReplyTimeoutError, throwAsSubmitted } from "./errors.js";
 import type { LeaseKeeper } from "./lease.js";
 import { generateName } from "./names.js";
 import { ReplyQueue, type ReplyRoute } from "./replies.js";
-import { Sender } from "./sender.js";
+import type { Sender } from "./sender.js";
 import { type ServeOptions, Server } from "./server.js";
 import { Task } from "./task.js";
-import { MAX_BATCH_ITEMS, type Transport } from "./transport.js";
+import { MAX_BATCH_ITEMS } from "./transport.js";
 import {
   type DeadLetter,
   type DeadLetterJson,
@@ -45,10 +45,11 @@ export class Agent {
   #listedSendIds = new Map<string, string | undefined>();
 
   /** @internal */
-  constructor(transport: Transport, leases: LeaseKeeper, info: AgentJson) {
+  constructor(sender: Sender, leases: LeaseKeeper, info: AgentJson) {
     ({ name: this.name, id: this.id, address: this.address } = info);
-    this.#sender = new Sender(transport, info.name);
-    this.#createConsumer = (options) => new Consumer(transport, leases, info.name, options);
+    this.#sender = sender;
+    this.#createConsumer = (options) =>
+      new Consumer(sender.transport, leases, [info.name], options);
     this.#replies = new ReplyQueue(this.#createConsumer);
   }
 
@@ -167,7 +168,7 @@ export class Agent {
 
   /** Starts running handlers in the background. */
   serve(options: ServeOptions): Server {
-    const server = new Server(this.#sender, this.#createConsumer(options), options);
+    const server = new Server(() => this.#sender, this.#createConsumer(options), options);
     this.#servers.push(server);
     return server;
   }
@@ -178,9 +179,8 @@ export class Agent {
   }
 
   /** @internal */
-  async close(): Promise<void> {
-    await this.#sender.waitUntilEmpty();
-    await Promise.all([this.#sender.transcripts.close(), this.#replies.close()]);
+  closeReplyQueue(): Promise<void> {
+    return this.#replies.close();
   }
 
   async #fetchReply(

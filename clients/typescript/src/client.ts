@@ -1,9 +1,13 @@
 /** The connection to one node. */
 
 import { Agent, type AgentJson } from "./agent.js";
+import { Consumer } from "./consumer.js";
 import { ApiError } from "./errors.js";
 import { type EventFilter, type NodeEvent, openEventStream } from "./events.js";
 import { LeaseKeeper } from "./lease.js";
+import { Sender } from "./sender.js";
+import { type ServeOptions, Server } from "./server.js";
+import { TranscriptReader } from "./transcripts.js";
 import { Transport } from "./transport.js";
 
 export interface ClientOptions {
@@ -13,15 +17,24 @@ export interface ClientOptions {
   token?: string;
 }
 
+export interface ClientServeOptions extends ServeOptions {
+  /** By default, every agent that the token covers, including those created later. */
+  agents?: readonly string[];
+}
+
 /** Close it, so that its last acknowledgements are sent and the process can exit. */
 export class Client {
   readonly #transport: Transport;
   readonly #leases: LeaseKeeper;
   readonly #agents = new Map<string, Agent>();
+  readonly #transcripts: TranscriptReader;
+  readonly #senders = new Map<string, Sender>();
+  readonly #servers: Server[] = [];
 
   constructor(options: ClientOptions = {}) {
     const [url, token] = [getSetting(options, "url"), getSetting(options, "token")];
     this.#transport = new Transport(url, token);
+    this.#transcripts = new TranscriptReader(this.#transport);
     this.#leases = new LeaseKeeper({ url, token });
   }
 
@@ -36,9 +49,25 @@ export class Client {
       if (code !== "not_found" && code !== "unavailable") throw error;
       info = await this.callApi("POST", "/v1/agents", { name });
     }
-    const agent = this.#agents.get(info.name) ?? new Agent(this.#transport, this.#leases, info);
+    const agent =
+      this.#agents.get(info.name) ?? new Agent(this.#getSender(info.name), this.#leases, info);
     this.#agents.set(agent.name, agent);
     return agent;
+  }
+
+  /** As `Agent.serve`, for any number of agents through one poll. The recipient is `message.agent`. */
+  serve({
+    agents,
+    concurrency = 64,
+    concurrencyPerAgent = 1,
+    ...rest
+  }: ClientServeOptions): Server {
+    if (typeof agents === "string") throw new TypeError("agents must be an array of names");
+    const options = { ...rest, concurrency, concurrencyPerAgent };
+    const consumer = new Consumer(this.#transport, this.#leases, agents && [...agents], options);
+    const server = new Server((agent) => this.#getSender(agent), consumer, options);
+    this.#servers.push(server);
+    return server;
   }
 
   /**
@@ -58,11 +87,23 @@ export class Client {
   async close(): Promise<void> {
     const agents = [...this.#agents.values()];
     // Servers close first, since a handler may send as any agent.
-    const results = await Promise.allSettled(agents.flatMap((agent) => agent.closeServers()));
-    results.push(...(await Promise.allSettled(agents.map((agent) => agent.close()))));
+    const results = await Promise.allSettled([
+      ...agents.flatMap((agent) => agent.closeServers()),
+      ...this.#servers.map((server) => server.close()),
+    ]);
+    await Promise.allSettled([...this.#senders.values()].map((sender) => sender.waitUntilEmpty()));
+    const closings = [this.#transcripts.close(), ...agents.map((agent) => agent.closeReplyQueue())];
+    results.push(...(await Promise.allSettled(closings)));
     this.#transport.close();
     await this.#leases.close();
     for (const result of results) if (result.status === "rejected") throw result.reason;
+  }
+
+  #getSender(agent: string): Sender {
+    const sender =
+      this.#senders.get(agent) ?? new Sender(this.#transport, this.#transcripts, agent);
+    this.#senders.set(agent, sender);
+    return sender;
   }
 }
 

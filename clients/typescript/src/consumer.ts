@@ -7,7 +7,7 @@
  * moment has returned, since no later poll can offer the message.
  */
 
-import { ZoweaveError } from "./errors.js";
+import { RetryLaterError, ZoweaveError } from "./errors.js";
 import { generateName } from "./names.js";
 import type { LeaseKeeper } from "./lease.js";
 import { Backoff, MAX_BATCH_ITEMS, POLL_WAIT_MS, type Transport } from "./transport.js";
@@ -25,20 +25,24 @@ const MAX_POSTED_SETTLEMENTS = 64;
 export interface ConsumerOptions {
   /** The queue to read. By default, the unnamed queue. */
   queue?: string;
-  /** The most handlers that run at once. The default, 1, handles messages in order. */
+  /** The most handlers that run at once. The default, 1, handles messages in order. For a client's server it is 64. */
   concurrency?: number;
+  /** The same limit for each agent of a client's server. By default, 1. */
+  concurrencyPerAgent?: number;
   /** How long after this process dies the node gives up its claims. By default, 15 seconds. */
   leaseMs?: number;
   /** For idempotent handlers: if this process dies, another one gets its unfinished messages. */
   redeliver?: boolean;
-  /** With `redeliver`, a message fails once this many consumers have died with it. By default, 5. */
+  /** A message fails after this many retries, or with `redeliver` deaths. By default, 5. */
   maxAttempts?: number;
   /** The delay before a message's third attempt, doubled for each later one. By default, 1 second. */
   redeliverDelayMs?: number;
 }
 
-export type Settlement = "acknowledge" | "release" | "reject";
+export type Settlement = "acknowledge" | "release" | "reject" | "suspend" | RetryLaterError;
 type Key = Pick<MessageJson, "agent" | "sender" | "id" | "send_id" | "restart_count">;
+
+type SettlementQueue = { keys: Key[]; postedCount: number };
 
 export class Consumer {
   readonly id = generateName();
@@ -51,24 +55,16 @@ export class Consumer {
   readonly #settledKeys = new Set<string>();
   /** The seen keys that were offered again since their settlement was last posted. */
   readonly #reofferedKeys = new Set<string>();
-  readonly #queuedKeys: Record<Settlement, Key[]> = {
-    acknowledge: [],
-    release: [],
-    reject: [],
-  };
+  /** By the route of their settlement. */
+  readonly #queues = new Map<string, SettlementQueue>();
   readonly #settling = new Set<Promise<void>>();
-  readonly #postedCounts: Record<Settlement, number> = {
-    acknowledge: 0,
-    release: 0,
-    reject: 0,
-  };
   /** Aborted if a settlement fails. The consumer then releases nothing, since a handler has run. */
   readonly #failure = new AbortController();
 
   constructor(
     private readonly transport: Transport,
     private readonly leases: LeaseKeeper,
-    private readonly agent: string,
+    private readonly agents: string[] | undefined,
     readonly options: ConsumerOptions,
   ) {
     this.#leaseMs = options.leaseMs ?? DEFAULT_LEASE_MS;
@@ -113,7 +109,11 @@ export class Consumer {
     settlement: Settlement,
   ): void {
     const key = { agent, sender, id, send_id: sendId, restart_count: restartCount };
-    this.#queueSettlement(key, settlement);
+    const isRetry = settlement instanceof RetryLaterError;
+    this.#queueSettlement(
+      key,
+      isRetry ? `retry?delay_ms=${Math.round(settlement.delayMs)}` : settlement,
+    );
   }
 
   /** Waits until each settlement is confirmed, and releases the other claims. */
@@ -132,9 +132,13 @@ export class Consumer {
     }
   }
 
-  #queueSettlement(key: Key, settlement: Settlement): void {
-    if (this.#queuedKeys[settlement].push(key) > 1) return;
-    const posting = this.#postSettlements(settlement).catch((error) => this.#failure.abort(error));
+  #queueSettlement(key: Key, route: string): void {
+    const queue = this.#queues.get(route) ?? { keys: [], postedCount: 0 };
+    this.#queues.set(route, queue);
+    if (queue.keys.push(key) > 1) return;
+    const posting = this.#postSettlements(route, queue).catch((error) =>
+      this.#failure.abort(error),
+    );
     this.#settling.add(posting);
     void posting.then(() => this.#settling.delete(posting));
   }
@@ -146,7 +150,8 @@ export class Consumer {
     const { queue, redeliver, maxAttempts, redeliverDelayMs } = this.options;
     const request = {
       consumer: this.id,
-      agents: [this.agent],
+      agents: this.agents,
+      max_in_flight_per_agent: this.options.concurrencyPerAgent,
       queue,
       redeliver,
       use_transcripts: true,
@@ -186,21 +191,21 @@ export class Consumer {
     return messages;
   }
 
-  async #postSettlements(settlement: Settlement): Promise<void> {
-    const [queuedKeys, backoff] = [this.#queuedKeys[settlement], new Backoff()];
+  async #postSettlements(route: string, queue: SettlementQueue): Promise<void> {
+    const [queuedKeys, backoff] = [queue.keys, new Backoff()];
     // Handlers that finish in this turn of the event loop share one call.
     await new Promise(setImmediate);
-    while (queuedKeys.length > 0 && this.#postedCounts[settlement] < MAX_POSTED_SETTLEMENTS) {
+    while (queuedKeys.length > 0 && queue.postedCount < MAX_POSTED_SETTLEMENTS) {
       const request = { consumer: this.id, messages: queuedKeys.splice(0, MAX_BATCH_ITEMS) };
       for (const key of request.messages) this.#reofferedKeys.delete(formatKey(key));
-      this.#postedCounts[settlement] += request.messages.length;
+      queue.postedCount += request.messages.length;
       const { items } = await this.transport.retryRequest<{ items: string[] }>(
         "POST",
-        `/v1/inbox/${settlement}`,
+        `/v1/inbox/${route}`,
         request,
         this.#failure.signal,
       );
-      this.#postedCounts[settlement] -= request.messages.length;
+      queue.postedCount -= request.messages.length;
       request.messages.forEach((key, index) => {
         if (items[index] === "unconfirmed") queuedKeys.push(key);
         else this.#settledKeys.add(formatKey(key));
@@ -211,9 +216,11 @@ export class Consumer {
         await backoff.sleep(new ZoweaveError("its hub has not confirmed a settlement"));
       }
     }
+    if (queuedKeys.length + queue.postedCount === 0 && this.#queues.get(route) === queue)
+      this.#queues.delete(route);
   }
 }
 
 function formatKey(key: Key): string {
-  return key.sender + key.id + key.send_id + (key.restart_count ?? 0);
+  return key.agent + key.sender + key.id + key.send_id + (key.restart_count ?? 0);
 }

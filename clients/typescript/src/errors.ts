@@ -2,6 +2,7 @@
 
 import type { ErrorJson, TaskState } from "./types.js";
 
+const MAX_RETRY_DELAY_MS = 7 * 24 * 3_600_000;
 const CONNECT_ERROR_CODES: unknown[] = ["ECONNREFUSED", "ENOTFOUND", "UND_ERR_CONNECT_TIMEOUT"];
 
 export class ZoweaveError extends Error {
@@ -84,6 +85,21 @@ export class TaskError extends ZoweaveError {
     readonly payload?: unknown,
   ) {
     super(`task ${taskId} ended as ${state}${reason ? `: ${reason}` : ""}`);
+  }
+}
+
+/**
+ * A handler throws it to get its message or task again after `delayMs`, at any worker. It counts
+ * toward `maxAttempts`. The sender's later messages to that queue wait, except for a task.
+ */
+export class RetryLaterError extends Error {
+  override name = "RetryLaterError";
+
+  constructor(readonly delayMs: number) {
+    super(`retry after ${delayMs} ms`);
+    if (!(typeof delayMs === "number" && delayMs >= 0 && delayMs <= MAX_RETRY_DELAY_MS)) {
+      throw new RangeError(`delayMs = ${delayMs} is not between 0 and ${MAX_RETRY_DELAY_MS}`);
+    }
   }
 }
 

@@ -20,10 +20,16 @@ export interface NodeEvent {
 export async function openEventStream<T = NodeEvent>(
   transport: Transport,
   filter: EventFilter,
+  signal?: AbortSignal,
 ): Promise<AsyncGenerator<T, never>> {
   const fetchEvents = (cursor?: string) => {
     const request = { ...filter, cursor, wait_ms: POLL_WAIT_MS };
-    return transport.retryRequest<{ events: T[]; cursor: string }>("POST", "/v1/events", request);
+    return transport.retryRequest<{ events: T[]; cursor: string }>(
+      "POST",
+      "/v1/events",
+      request,
+      signal,
+    );
   };
   let response = await fetchEvents();
   async function* generateEvents(): AsyncGenerator<T, never> {

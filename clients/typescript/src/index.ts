@@ -1,13 +1,14 @@
 /** Client of a Zoweave node: sealed, exactly-once messages and tasks between agents. */
 
 export type { Agent } from "./agent.js";
-export { Client, type ClientOptions } from "./client.js";
+export { Client, type ClientOptions, type ClientServeOptions } from "./client.js";
 export {
   ApiError,
   ClosedError,
   DeliveryError,
   NodeConnectionError,
   ReplyTimeoutError,
+  RetryLaterError,
   TaskError,
   TaskRestartedError,
   UnconfirmedError,

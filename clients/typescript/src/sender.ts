@@ -2,7 +2,7 @@
 
 import { Batcher } from "./batcher.js";
 import { Tracker } from "./tracker.js";
-import { TranscriptReader } from "./transcripts.js";
+import type { TranscriptReader } from "./transcripts.js";
 import type { Transport } from "./transport.js";
 import {
   computeLifetimeMs,
@@ -20,16 +20,15 @@ import type { ChunkWriter } from "./writer.js";
 /** Each submit method resolves once the node has stored the item durably. */
 export class Sender {
   readonly tracker: Tracker;
-  readonly transcripts: TranscriptReader;
   readonly activeWriters = new Set<ChunkWriter>();
   readonly #batcher: Batcher;
 
   constructor(
     readonly transport: Transport,
+    readonly transcripts: TranscriptReader,
     readonly agent: string,
   ) {
     this.tracker = new Tracker(transport, agent);
-    this.transcripts = new TranscriptReader(transport);
     this.#batcher = new Batcher(transport, agent);
   }
 
@@ -86,6 +85,7 @@ export class Sender {
       queue: options.queue,
       reply_queue: replyQueue,
       use_transcript: true,
+      parent: options.parent,
     };
     const wrapRequest = (encoded: string) => `{"task":${encoded}}`;
     const submission = { request, wrapRequest, target: formatTarget(to, options) };

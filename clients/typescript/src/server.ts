@@ -1,7 +1,7 @@
 /** Runs an application's handlers, once per message and once per task. */
 
-import type { Consumer, ConsumerOptions } from "./consumer.js";
-import { ApiError, unwrapError, ZoweaveError } from "./errors.js";
+import type { Consumer, ConsumerOptions, Settlement } from "./consumer.js";
+import { ApiError, RetryLaterError, unwrapError, ZoweaveError } from "./errors.js";
 import type { Sender } from "./sender.js";
 import { Task } from "./task.js";
 import type { Message } from "./types.js";
@@ -23,7 +23,7 @@ export interface ServeOptions extends ConsumerOptions {
 export class Server {
   /** Resolves once the server is closed, and rejects if the node refuses to be polled. */
   readonly closed: Promise<void>;
-  readonly #sender: Sender;
+  readonly #getSender: (agent: string) => Sender;
   readonly #options: ServeOptions;
   readonly #consumer: Consumer;
   /** The node's limit does not count a handler whose claim it has lost, as in a restore. */
@@ -32,8 +32,8 @@ export class Server {
   readonly #stop = new AbortController();
 
   /** @internal */
-  constructor(sender: Sender, consumer: Consumer, options: ServeOptions) {
-    this.#sender = sender;
+  constructor(getSender: (agent: string) => Sender, consumer: Consumer, options: ServeOptions) {
+    this.#getSender = getSender;
     this.#options = options;
     this.#consumer = consumer;
     this.closed = this.#runUntilClosed();
@@ -71,7 +71,10 @@ export class Server {
     if (!context) {
       this.#waiting.push({ message });
     } else if (context.state === "submitted") {
-      this.#waiting.push({ message, task: Task.fromRequest(this.#sender, context.id, message) });
+      this.#waiting.push({
+        message,
+        task: Task.fromRequest(this.#getSender(message.agent), context.id, message),
+      });
     } else {
       // Another consumer has left this task. Rejecting its input fails it, if it is open.
       const isInput = context.state !== "canceled";
@@ -107,32 +110,43 @@ export class Server {
 
   async #runMessageHandler(message: Message): Promise<void> {
     const { onMessage, onError = console.error } = this.#options;
-    let isHandled = false;
+    let settlement: Settlement = "reject";
     try {
       const reply = await onMessage?.(message);
       if (reply !== undefined && message.replyQueue) {
-        await this.#sender.submitReply(message, reply).catch((error) => {
-          // The message was processed, even if it expired before the node took the reply.
-          const cause = unwrapError(error);
-          isHandled = cause instanceof ZoweaveError && cause.isTransient;
-          throw error;
-        });
+        await this.#getSender(message.agent)
+          .submitReply(message, reply)
+          .catch((error) => {
+            // The message was processed, even if it expired before the node took the reply.
+            const cause = unwrapError(error);
+            if (cause instanceof ZoweaveError && cause.isTransient) settlement = "acknowledge";
+            throw error;
+          });
       }
-      isHandled = onMessage !== undefined;
+      if (onMessage) settlement = "acknowledge";
     } catch (error) {
-      onError(error);
+      if (error instanceof RetryLaterError) settlement = error;
+      else onError(error);
     } finally {
-      this.#consumer.settleMessage(message, isHandled ? "acknowledge" : "reject");
+      this.#consumer.settleMessage(message, settlement);
     }
   }
 
   /** Holds the claim of the request, so that the task stays with this consumer and fails with it. */
   async #runTaskHandler(request: Message, task: Task): Promise<void> {
     const { onTask, onError = console.error } = this.#options;
+    let settlement: Settlement = "reject";
     try {
       const result = onTask ? await onTask(request, task) : "";
-      if (!task.isFinished) await task.sendUpdate(result, onTask ? "completed" : "rejected");
+      if (task.isSuspended) settlement = "suspend";
+      else if (!task.isFinished) await task.sendUpdate(result, onTask ? "completed" : "rejected");
     } catch (error) {
+      if (error instanceof RetryLaterError) {
+        // No chunk of this attempt may follow one of the next.
+        await task.flushNow();
+        settlement = error;
+        return;
+      }
       const code = error instanceof ApiError ? error.code : undefined;
       const isInterrupted = task.signal.aborted || (code === "task_ended" && task.hasEnded);
       const reason = code === "too_large" ? code : "handler_error";
@@ -140,7 +154,7 @@ export class Server {
       if (!isInterrupted) onError(error);
     } finally {
       // A rejection makes the node fail a task that would stay open without a handler.
-      this.#consumer.settleMessage(request, task.hasEnded ? "acknowledge" : "reject");
+      this.#consumer.settleMessage(request, task.hasEnded ? "acknowledge" : settlement);
     }
   }
 }

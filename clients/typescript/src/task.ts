@@ -33,6 +33,8 @@ export class Task {
   allowsRestarts = false;
   /** @internal The node has reported the task's end. */
   hasEnded = false;
+  /** @internal */
+  isSuspended = false;
   readonly #sender: Sender;
   readonly #cursor: Cursor;
   readonly #interruption = new AbortController();
@@ -134,6 +136,28 @@ export class Task {
     await this.#writer?.runInOrder(() => Promise.resolve());
   }
 
+  /**
+   * Asks the requester, and leaves the task open without a handler once this one returns. When input
+   * arrives, any worker's handler gets the request again, with `checkpoint` in `request.checkpoint`,
+   * and reads that input. The handler's present result is ignored.
+   */
+  async suspend(
+    question: unknown,
+    checkpoint: unknown,
+    state: TaskState = "input_required",
+  ): Promise<void> {
+    if (isTerminal(state))
+      throw new ApiError("invalid_request", `state = ${state} would end the task`);
+    const request = {
+      state,
+      payload: encodePayload(question),
+      checkpoint: encodePayload(checkpoint),
+    };
+    const submitUpdate = () => this.submitUpdate(request);
+    await (this.#writer ? this.#writer.runNow(submitUpdate) : submitUpdate());
+    this.isSuspended = true;
+  }
+
   cancel(): Promise<void> {
     return this.sendUpdate("", "canceled");
   }
@@ -162,9 +186,14 @@ export class Task {
     for (let message; (message = await this.receiveUpdate());) yield message;
   }
 
-  /** @internal Sends the written chunks first, unless that fails. */
-  async submitFailure(reason: string): Promise<void> {
+  /** @internal Sends the written chunks, unless that fails. */
+  async flushNow(): Promise<void> {
     await this.#writer?.runNow(async () => {}).catch(() => {});
+  }
+
+  /** @internal */
+  async submitFailure(reason: string): Promise<void> {
+    await this.flushNow();
     await this.submitUpdate({ state: "failed", reason });
   }
 

@@ -14,6 +14,8 @@ import type { OutcomeJson } from "./types.js";
 
 /** Most subjects end within this time, and then need no query. */
 const QUERY_DELAY_MS = 100;
+/** The event stream closes after this long without a waiter, so that an idle agent has no poll. */
+const IDLE_TIMEOUT_MS = 30_000;
 /** Recent endings, for waiters that come late. A miss costs only the time until the query. */
 const RECENT_ENDING_CAPACITY = 16_384;
 /** At least half as many of the latest keyed sends keep their send id, which exceeds a batch. */
@@ -35,6 +37,7 @@ export class Tracker {
   /** A query is useless before the stream is open. */
   #isStreamOpen = false;
   #isQuerying = false;
+  #wasUsed = false;
 
   constructor(
     private readonly transport: Transport,
@@ -45,11 +48,9 @@ export class Tracker {
     if (this.#recentEndings.has(subject)) return Promise.resolve(this.#recentEndings.get(subject));
     if (!this.#isStarted) {
       this.#isStarted = true;
-      this.#readEvents().catch((error: Error) => {
-        this.#isStarted = this.#isStreamOpen = false;
-        this.#failWaiters(error);
-      });
+      this.#trackSubjects();
     }
+    this.#wasUsed = true;
     this.#scheduleQuery(subject);
     return new Promise((resolve) => {
       this.#waiters.set(subject, [...(this.#waiters.get(subject) ?? []), resolve]);
@@ -77,9 +78,27 @@ export class Tracker {
     return this.#waitForEnd(buildSubject(id, this.getSendId(id)));
   }
 
-  async #readEvents(): Promise<void> {
+  #trackSubjects(): void {
+    const stop = new AbortController();
+    const stopTracking = () => {
+      clearInterval(timer);
+      stop.abort();
+      this.#isStarted = this.#isStreamOpen = false;
+    };
+    const timer = setInterval(() => {
+      if (!this.#wasUsed && this.#waiters.size === 0) stopTracking();
+      this.#wasUsed = false;
+    }, IDLE_TIMEOUT_MS).unref();
+    this.#readEvents(stop.signal).catch((error: Error) => {
+      if (stop.signal.aborted) return;
+      stopTracking();
+      this.#failWaiters(error);
+    });
+  }
+
+  async #readEvents(signal: AbortSignal): Promise<void> {
     const filter = { agent: this.agent, types: ["outcome"] };
-    const stream = await openEventStream<TrackedEvent>(this.transport, filter);
+    const stream = await openEventStream<TrackedEvent>(this.transport, filter, signal);
     this.#isStreamOpen = true;
     this.#startQueries(0);
     for await (const event of stream) {

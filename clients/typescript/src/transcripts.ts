@@ -1,5 +1,5 @@
 /**
- * Reads the transcripts of all of an agent's tasks through one poll.
+ * Reads the transcripts of all of a client's tasks through one poll.
  *
  * Each read states its own index, so after any failure the open reads are simply sent again.
  */
@@ -68,7 +68,7 @@ export class TranscriptReader {
 
   /** Acknowledges the entries below `index` in the background. */
   acknowledgeEntries(cursor: Cursor, index: number): void {
-    const key = `${cursor.task}/${cursor.request_send_id}/${cursor.attempt}`;
+    const key = `${cursor.agent}/${cursor.task}/${cursor.request_send_id}/${cursor.attempt}`;
     index = Math.max(index, this.#unsentAcknowledgements.get(key)?.index ?? 0);
     this.#unsentAcknowledgements.set(key, { ...cursor, index });
     this.#acknowledging ??= this.#postAcknowledgements();

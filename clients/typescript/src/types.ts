@@ -34,6 +34,8 @@ export interface SendOptions extends SubmitOptions {
 export interface TaskOptions extends SubmitOptions {
   /** The time until the task's deadline. By default, the node's `message_ttl`. */
   timeoutMs?: number;
+  /** The id of another task of this agent. Unless that one completes, its end cancels this one. */
+  parent?: string;
 }
 
 export interface ResumeOptions {
@@ -87,6 +89,8 @@ export interface QueueInfo {
 /** A received message and what the node verified. Times are milliseconds since the epoch. */
 export interface Message {
   agent: string;
+  /** For a task's request, the checkpoint with which a handler has last suspended it. */
+  checkpoint?: unknown;
   sender: string;
   senderAddress: string;
   id: string;
@@ -156,6 +160,7 @@ export interface DeadLetterJson {
 
 export interface MessageJson {
   agent: string;
+  checkpoint?: PayloadJson;
   sender: string;
   id: string;
   send_id: string;
@@ -254,6 +259,10 @@ export function decodeDeadLetter(fields: DeadLetterJson): DeadLetter {
   };
 }
 
+function decodePayload({ base64, text, json }: PayloadJson): unknown {
+  return base64 === undefined ? (text ?? json) : Buffer.from(base64, "base64");
+}
+
 export function decodeMessage(fields: MessageJson): Message {
   const { payload, notice } = fields;
   return {
@@ -262,10 +271,8 @@ export function decodeMessage(fields: MessageJson): Message {
     senderAddress: `${fields.sender}@${fields.sender_hub}`,
     id: fields.id,
     sendId: fields.send_id,
-    payload:
-      payload.base64 === undefined
-        ? (payload.text ?? payload.json)
-        : Buffer.from(payload.base64, "base64"),
+    payload: decodePayload(payload),
+    checkpoint: fields.checkpoint && decodePayload(fields.checkpoint),
     contentType: payload.content_type,
     headers: fields.headers ?? {},
     senderTip: decodeTip(fields.sender_tip),

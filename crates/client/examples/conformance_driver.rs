@@ -10,7 +10,8 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::sync::{Mutex, Semaphore};
 use zoweave_client::types::*;
 use zoweave_client::{
-    Agent, Client, ConsumerOptions, Error, HandlerError, Result, ResumeOptions, Server, Task,
+    Agent, Client, ConsumerOptions, Error, HandlerError, Result, ResumeOptions, RetryLater, Server,
+    Task,
 };
 
 static RESUMED: Semaphore = Semaphore::const_new(0);
@@ -21,6 +22,7 @@ static SERVER: Mutex<Option<Server>> = Mutex::const_new(None);
 enum Command {
     Serve {
         concurrency: usize,
+        concurrency_per_agent: Option<usize>,
         lease_ms: u64,
         redeliver: bool,
         max_attempts: u32,
@@ -122,18 +124,27 @@ fn parse_command(line: &str) -> serde_json::Result<Command> {
 
 async fn run_command(agent: &Agent, command: Command) -> Result<Value> {
     match command {
-        Command::Serve { concurrency, lease_ms, redeliver, max_attempts } => {
+        Command::Serve {
+            concurrency,
+            concurrency_per_agent,
+            lease_ms,
+            redeliver,
+            max_attempts,
+        } => {
             let lease = Duration::from_millis(lease_ms);
             let options = ConsumerOptions {
                 max_in_flight: concurrency,
+                max_in_flight_per_agent: concurrency_per_agent,
                 lease,
                 redeliver,
                 max_attempts,
                 ..Default::default()
             };
-            let builder = agent.build_server().with_options(options);
-            let agent = agent.clone();
-            let handle_task = move |request, task| handle_task(agent.clone(), request, task);
+            let builder = match concurrency_per_agent {
+                Some(_) => agent.client().build_server(),
+                None => agent.build_server(),
+            };
+            let builder = builder.with_options(options);
             *SERVER.lock().await =
                 Some(builder.on_message(handle_message).on_task(handle_task).start());
         }
@@ -297,6 +308,7 @@ async fn handle_message(message: ReceivedMessage) -> Result<Option<Payload>, Han
     }
     match text {
         "stall" => std::thread::sleep(Duration::from_secs(5)),
+        "retry" => retry_early_attempt(&message)?,
         "fail" => return Err("requested failure".into()),
         "block" => drop(RESUMED.acquire().await?),
         _ => {}
@@ -304,11 +316,7 @@ async fn handle_message(message: ReceivedMessage) -> Result<Option<Payload>, Han
     Ok(Some(message.payload))
 }
 
-async fn handle_task(
-    agent: Agent,
-    request: ReceivedMessage,
-    task: Task,
-) -> Result<Payload, HandlerError> {
+async fn handle_task(request: ReceivedMessage, task: Task) -> Result<Payload, HandlerError> {
     struct InterruptionReport;
     impl Drop for InterruptionReport {
         fn drop(&mut self) {
@@ -383,10 +391,36 @@ async fn handle_task(
         "pause" => Ok(RESUMED.acquire().await.map(|_| "done".into())?),
         "delegate" => {
             let subtask =
-                agent.open_task(OpenTaskRequest::new(request.sender_address(), "1")).await?;
+                task.agent().open_task(OpenTaskRequest::new(request.sender_address(), "1")).await?;
             subtask.wait_for_result().await?;
             subtask.cancel().await?;
             Ok("done".into())
+        }
+        "retry" => {
+            task.write(format!("attempt {}", request.attempt)).await?;
+            retry_early_attempt(&request)?;
+            Ok("done".into())
+        }
+        "approve" => {
+            let mut answers: Vec<String> = Vec::new();
+            if let Some(checkpoint) = request.checkpoint {
+                answers = checkpoint.parse_json()?;
+                answers.push(receive_text(&task).await?);
+            }
+            let Some(&question) = ["first", "second"].get(answers.len()) else {
+                return Ok(answers.join(",").into());
+            };
+            task.write("output").await?;
+            task.suspend(question.into(), Payload::from_json(&answers)?).await?;
+            Ok("ignored".into())
+        }
+        "parent" => {
+            let to = request.headers.get("to").ok_or("no header to")?.parse()?;
+            let child =
+                OpenTaskRequest { parent: Some(task.id()), ..OpenTaskRequest::new(to, "block") };
+            let child = task.agent().open_task(child).await?;
+            task.suspend(child.id().to_string().into(), Payload::default()).await?;
+            Ok("ignored".into())
         }
         "block" => {
             let _report = InterruptionReport;
@@ -395,6 +429,12 @@ async fn handle_task(
         }
         _ => Err("requested failure".into()),
     }
+}
+
+fn retry_early_attempt(message: &ReceivedMessage) -> Result<(), HandlerError> {
+    let delay =
+        Duration::from_millis(message.headers.get("delay-ms").map_or("0", String::as_str).parse()?);
+    if message.attempt < 3 { Err(RetryLater(delay).into()) } else { Ok(()) }
 }
 
 async fn receive_text(task: &Task) -> Result<String, HandlerError> {

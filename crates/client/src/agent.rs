@@ -41,7 +41,7 @@ struct Shared {
     /// The latest messages without an idempotency key, whose ids no other message has.
     unkeyed_ids: Mutex<Cache<MessageId, ()>>,
     replies: ReplyQueue,
-    transcripts: OnceLock<TranscriptReader>,
+    transcripts: OnceLock<Arc<TranscriptReader>>,
     /// No consumer polls it. It tells the tasks of this handle from those that it must resume.
     task_queue: Name,
     /// Each task with unsent chunks holds a receiver.
@@ -260,7 +260,7 @@ impl Agent {
         self.0.writers.closed().await;
         self.0.batcher.wait_until_empty().await;
         if let Some(transcripts) = self.0.transcripts.get() {
-            transcripts.flush().await?;
+            transcripts.flush(self.name()).await?;
         }
         self.0.replies.close().await
     }
@@ -283,7 +283,7 @@ impl Agent {
     }
 
     pub(crate) fn get_or_start_transcripts(&self) -> &TranscriptReader {
-        self.0.transcripts.get_or_init(|| TranscriptReader::start(self.client().clone()))
+        self.0.transcripts.get_or_init(|| self.client().get_or_start_transcripts())
     }
 
     pub(crate) fn register_writer(&self) -> watch::Receiver<()> {

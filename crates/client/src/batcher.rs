@@ -292,10 +292,18 @@ fn get_fields(submission: &mut Submission) -> Fields<'_> {
     Fields { payload, idempotency_key, retry }
 }
 
+fn measure_submission(submission: &mut Submission) -> usize {
+    let checkpoint = match submission {
+        Submission::TaskUpdate { request, .. } => request.checkpoint.as_ref(),
+        _ => None,
+    };
+    checkpoint.map_or(0, |state| state.bytes.len()) + get_fields(submission).payload.bytes.len()
+}
+
 /// Discards the items whose calls were cancelled.
 fn take_batch(queue: &mut VecDeque<Item>) -> Vec<Item> {
     let mut byte_count = 0;
-    let sizes = queue.iter_mut().map(|item| get_fields(&mut item.submission).payload.bytes.len());
+    let sizes = queue.iter_mut().map(|item| measure_submission(&mut item.submission));
     let fitting_sizes = sizes.take(MAX_BATCH_ITEMS).enumerate().take_while(|(index, size)| {
         byte_count += size;
         *index == 0 || byte_count <= MAX_BATCH_BYTES

@@ -221,7 +221,7 @@ impl Client {
         settlement: Settlement,
         request: &SettleRequest,
     ) -> Result<Vec<SettleStatus>> {
-        let Batch { items } = self.post(&format!("/v1/inbox/{settlement}"), request, 0).await?;
+        let Batch { items } = self.post(&settlement.format_path(), request, 0).await?;
         Ok(items)
     }
 

@@ -17,7 +17,7 @@ use crate::lease::start_renewals;
 use crate::retry::{Backoff, POLL_WAIT_MS, retry_call};
 use crate::types::limits::MAX_BATCH_ITEMS;
 use crate::types::*;
-use crate::{Client, Error, Result, lock_mutex};
+use crate::{Client, Error, Result, RetryLater, lock_mutex};
 
 /// How long [`Consumer::close`] waits for an unreachable node.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -39,7 +39,7 @@ pub struct ConsumerOptions {
     pub lease: Duration,
     /// For idempotent handlers: if this process dies, another consumer gets its unsettled messages.
     pub redeliver: bool,
-    /// With `redeliver`, a message fails once this many consumers have died with it.
+    /// A message fails after this many retries, or with `redeliver` deaths of its consumers.
     pub max_attempts: u32,
     /// The delay before a message's third attempt, doubled for each later one.
     pub redeliver_delay: Duration,
@@ -241,6 +241,11 @@ impl Delivery {
     /// Returns the message to its queue. No handler may have seen it.
     pub(crate) fn release(self) {
         self.guard.settle(Settlement::Release);
+    }
+
+    /// Offers the message again after a delay, to any consumer.
+    pub fn retry(self, retry: RetryLater) {
+        self.guard.settle(retry.to_settlement());
     }
 
     /// Moves the message to the dead letters. Its sender learns `failed: rejected`.

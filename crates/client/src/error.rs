@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use crate::types::{ApiError, ErrorCode, Failure, FailureReason, Payload, TaskState};
+use crate::to_milliseconds;
+use crate::types::limits::MAX_RETRY_DELAY_MS;
+use crate::types::{ApiError, ErrorCode, Failure, FailureReason, Payload, Settlement, TaskState};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -43,6 +45,19 @@ pub enum Error {
     InvalidResponse { status: u16, cause: String },
     #[error("{0}")]
     Configuration(String),
+}
+
+/// A handler returns it as its error, to get its message or task again after a delay of at most seven days.
+///
+/// It counts toward `max_attempts`. The sender's later messages to that queue wait, except for a task.
+#[derive(Debug, Clone, Copy, thiserror::Error)]
+#[error("retry after {0:?}")]
+pub struct RetryLater(pub Duration);
+
+impl RetryLater {
+    pub(crate) fn to_settlement(self) -> Settlement {
+        Settlement::Retry { delay_ms: to_milliseconds(self.0).min(MAX_RETRY_DELAY_MS) }
+    }
 }
 
 impl Error {

@@ -25,7 +25,7 @@ mod writer;
 pub use agent::Agent;
 pub use calls::to_milliseconds;
 pub use consumer::{Consumer, ConsumerOptions, Delivery};
-pub use error::{Error, Result};
+pub use error::{Error, Result, RetryLater};
 pub use events::{EventConnection, EventStream};
 pub use retry::retry_call;
 pub use server::{HandlerError, Server, ServerBuilder};

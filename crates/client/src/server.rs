@@ -1,8 +1,8 @@
 //! Runs an application's handlers, once per message and once per task.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::panic::AssertUnwindSafe;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -11,7 +11,9 @@ use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, JoinSet};
 
 use crate::types::*;
-use crate::{Agent, Consumer, ConsumerOptions, Delivery, Error, Result, Task};
+use crate::{
+    Agent, Client, Consumer, ConsumerOptions, Delivery, Error, Result, RetryLater, Task, lock_mutex,
+};
 
 /// A handler's error. It is logged, and its text is not sent to the peer.
 pub type HandlerError = Box<dyn std::error::Error + Send + Sync>;
@@ -22,7 +24,11 @@ type TaskHandler = dyn Fn(ReceivedMessage, Task) -> HandlerFuture<Payload> + Sen
 
 #[must_use]
 pub struct ServerBuilder {
-    agent: Agent,
+    client: Client,
+    /// Absent if `options` selects the agents.
+    agent: Option<Agent>,
+    /// Those of the selected agents that have had a task or a reply.
+    opened_agents: Mutex<HashMap<Name, Agent>>,
     options: ConsumerOptions,
     message_handler: Box<MessageHandler>,
     task_handler: Option<Box<TaskHandler>>,
@@ -40,16 +46,31 @@ struct Dispatcher {
     builder: Arc<ServerBuilder>,
     handlers: JoinSet<()>,
     /// The node's limit does not count a handler whose claim it has lost, as in a restore.
-    waiting: VecDeque<(Delivery, Option<Task>)>,
+    waiting: VecDeque<Delivery>,
     is_stopping: bool,
 }
 
 impl Agent {
     /// Messages and tasks for which the builder gets no handler are rejected.
     pub fn build_server(&self) -> ServerBuilder {
+        let builder = self.client().build_server().with_options(ConsumerOptions::default());
+        ServerBuilder { agent: Some(self.clone()), ..builder }
+    }
+}
+
+impl Client {
+    /// As [`Agent::build_server`], for any number of agents through one poll. By default it serves all
+    /// that the token covers, with 64 handlers at once and one for each agent.
+    pub fn build_server(&self) -> ServerBuilder {
         ServerBuilder {
-            agent: self.clone(),
-            options: ConsumerOptions::default(),
+            client: self.clone(),
+            agent: None,
+            opened_agents: Mutex::default(),
+            options: ConsumerOptions {
+                max_in_flight: 64,
+                max_in_flight_per_agent: Some(1),
+                ..ConsumerOptions::default()
+            },
             message_handler: Box::new(|_| {
                 Box::pin(async { Err("the server has no message handler".into()) })
             }),
@@ -59,7 +80,7 @@ impl Agent {
 }
 
 impl ServerBuilder {
-    /// `max_in_flight` is the number of concurrent handlers. `agents` has no effect.
+    /// `max_in_flight` is the number of concurrent handlers. `agents` has no effect on an agent's server.
     pub fn with_options(self, options: ConsumerOptions) -> Self {
         Self { options, ..self }
     }
@@ -99,9 +120,12 @@ impl ServerBuilder {
         self: Arc<Self>,
         mut stopped: oneshot::Receiver<()>,
     ) -> Result<()> {
-        let agents = Some(vec![self.agent.name().clone()]);
-        let options = ConsumerOptions { agents, ..self.options.clone() };
-        let mut consumer = Consumer::start_with(self.agent.client().clone(), options, true);
+        let agents = self.agent.as_ref().map(|agent| vec![agent.name().clone()]);
+        let options = ConsumerOptions {
+            agents: agents.or(self.options.agents.clone()),
+            ..self.options.clone()
+        };
+        let mut consumer = Consumer::start_with(self.client.clone(), options, true);
         let mut dispatcher = Dispatcher {
             builder: self,
             handlers: JoinSet::new(),
@@ -122,15 +146,53 @@ impl ServerBuilder {
             }
             dispatcher.start_waiting_handlers();
         }
-        consumer.close().await
+        let agents = std::mem::take(&mut *lock_mutex(&dispatcher.builder.opened_agents));
+        let closings = futures_util::future::try_join_all(agents.values().map(Agent::close));
+        let (consumer_result, agents_result) = tokio::join!(consumer.close(), closings);
+        consumer_result.and(agents_result.map(drop))
     }
 
-    async fn run_message_handler(self: Arc<Self>, Delivery { message, guard }: Delivery) {
-        let (id, lifetime) = (message.id, compute_lifetime(&message));
+    async fn open_agent(&self, name: &Name) -> Result<Agent> {
+        let known =
+            self.agent.clone().or_else(|| lock_mutex(&self.opened_agents).get(name).cloned());
+        if let Some(agent) = known {
+            return Ok(agent);
+        }
+        let info = self.client.retry_lookup(|| self.client.get_agent(name)).await?;
+        let create_agent = || Agent::new(self.client.clone(), info);
+        Ok(lock_mutex(&self.opened_agents).entry(name.clone()).or_insert_with(create_agent).clone())
+    }
+
+    /// The claim keeps a task with this consumer, and fails it if this process dies.
+    async fn run_handler(self: Arc<Self>, delivery: Delivery) {
+        let Some(context) = delivery.message.task.filter(|task| task.role == TaskRole::Worker)
+        else {
+            return self.run_message_handler(delivery).await;
+        };
+        let Delivery { message, guard } = delivery;
+        match self.open_agent(&message.agent).await {
+            Ok(agent) => {
+                let task =
+                    Task::from_request(agent, context.id, &message, compute_lifetime(&message));
+                guard.settle(self.run_task_handler(message, &task).await);
+            }
+            Err(error) => {
+                tracing::warn!(task_id = %context.id, %error, "cannot open the task's agent")
+            }
+        }
+    }
+
+    async fn run_message_handler(&self, Delivery { message, guard }: Delivery) {
+        let (id, name, lifetime) = (message.id, message.agent.clone(), compute_lifetime(&message));
         let reply = message.reply_queue.is_some().then(|| message.build_reply(Payload::default()));
         let result = catch_panic(async {
             if let Some((payload, reply)) = (self.message_handler)(message).await?.zip(reply) {
-                match self.agent.submit_reply(SendRequest { payload, ..reply }, lifetime).await {
+                match self
+                    .open_agent(&name)
+                    .await?
+                    .submit_reply(SendRequest { payload, ..reply }, lifetime)
+                    .await
+                {
                     Err(error) if error.is_transient() => {
                         tracing::warn!(message_id = %id, %error, "the message expired before the node took its reply");
                     }
@@ -141,7 +203,10 @@ impl ServerBuilder {
         });
         match result.await {
             Ok(()) => guard.settle(Settlement::Acknowledge),
-            Err(error) => {
+            Err(ref error) if let Some(retry) = error.downcast_ref::<RetryLater>() => {
+                guard.settle(retry.to_settlement());
+            }
+            Err(ref error) => {
                 tracing::warn!(message_id = %id, ?error, "the message handler failed");
                 guard.settle(Settlement::Reject);
             }
@@ -187,7 +252,14 @@ impl ServerBuilder {
         };
         match catch_panic(async { handler(request, task.clone()).await }).await {
             Ok(payload) => (TaskState::Completed, payload),
-            Err(error) => {
+            Err(ref error) if let Some(retry) = error.downcast_ref::<RetryLater>() => {
+                task.set_settlement(retry.to_settlement());
+                // No chunk of this attempt may follow one of the next.
+                let _ = task.writer().run_in_order(true, || ()).await;
+                (TaskState::Failed, Payload::default())
+            }
+            Err(ref error) => {
+                task.cancel_suspension();
                 tracing::warn!(task_id = %task.id(), ?error, "the task handler failed");
                 (TaskState::Failed, Payload::default())
             }
@@ -198,13 +270,8 @@ impl ServerBuilder {
 impl Dispatcher {
     fn dispatch_delivery(&mut self, delivery: Delivery) {
         let context = delivery.message.task.filter(|task| task.role == TaskRole::Worker);
-        let Some(TaskContext { id, state, .. }) = context else {
-            return self.waiting.push_back((delivery, None));
-        };
-        if state == Some(TaskState::Submitted) {
-            let (agent, request) = (self.builder.agent.clone(), &delivery.message);
-            let task = Task::from_request(agent, id, request, compute_lifetime(request));
-            self.waiting.push_back((delivery, Some(task)));
+        if context.is_none_or(|task| task.state == Some(TaskState::Submitted)) {
+            self.waiting.push_back(delivery);
         } else if is_input(&delivery.message) {
             // Another consumer has left this task. Rejecting its input fails it, if it is open.
             delivery.reject();
@@ -215,16 +282,11 @@ impl Dispatcher {
 
     fn start_waiting_handlers(&mut self) {
         while (self.is_stopping || self.handlers.len() < self.builder.options.max_in_flight)
-            && let Some((delivery, task)) = self.waiting.pop_front()
+            && let Some(delivery) = self.waiting.pop_front()
         {
-            let builder = self.builder.clone();
-            match task {
-                _ if self.is_stopping => delivery.release(),
-                // The claim keeps the task with this consumer, and fails it if this process dies.
-                Some(task) => drop(self.handlers.spawn(async move {
-                    delivery.guard.settle(builder.run_task_handler(delivery.message, &task).await);
-                })),
-                None => drop(self.handlers.spawn(builder.run_message_handler(delivery))),
+            match self.is_stopping {
+                true => delivery.release(),
+                false => drop(self.handlers.spawn(self.builder.clone().run_handler(delivery))),
             }
         }
     }

@@ -180,14 +180,30 @@ impl Task {
         self.send_update(Some(TaskState::Canceled), Payload::default()).await
     }
 
+    /// Asks the requester, and leaves the task open without a handler once this one returns. When input
+    /// arrives, any worker's handler gets the request again, with `checkpoint`, and reads that input.
+    /// The handler's present result is ignored.
+    pub async fn suspend(&self, question: Payload, checkpoint: Payload) -> Result<()> {
+        let (state, checkpoint) = (Some(TaskState::InputRequired), Some(checkpoint));
+        self.submit_update(UpdateTaskRequest {
+            state,
+            payload: question,
+            checkpoint,
+            ..Default::default()
+        })
+        .await?;
+        self.set_settlement(Settlement::Suspend);
+        Ok(())
+    }
+
     /// Leaves the task open when its handler returns. The handler's result is then ignored.
     pub fn detach(&self) {
-        *lock_mutex(&self.0.detachment) = Some(Settlement::Acknowledge);
+        self.set_settlement(Settlement::Acknowledge);
     }
 
     /// Returns the task to its queue when its handler returns. The handler must not have acted on it.
     pub fn release_request(&self) {
-        *lock_mutex(&self.0.detachment) = Some(Settlement::Release);
+        self.set_settlement(Settlement::Release);
     }
 
     /// Returns the peer's next message, or `None` after a terminal state was sent or returned.
@@ -273,7 +289,16 @@ impl Task {
         is_finished.then_some(Settlement::Acknowledge).or(*lock_mutex(&self.0.detachment))
     }
 
-    pub(crate) fn agent(&self) -> &Agent {
+    pub(crate) fn cancel_suspension(&self) {
+        lock_mutex(&self.0.detachment).take_if(|settlement| *settlement == Settlement::Suspend);
+    }
+
+    pub(crate) fn set_settlement(&self, settlement: Settlement) {
+        *lock_mutex(&self.0.detachment) = Some(settlement);
+    }
+
+    /// Returns the agent of this side.
+    pub fn agent(&self) -> &Agent {
         &self.0.agent
     }
 

@@ -18,6 +18,8 @@ use crate::{Client, Error, EventStream, Result, lock_mutex};
 
 /// Most subjects end within this time, and then need no query.
 const QUERY_DELAY: Duration = Duration::from_millis(100);
+/// The event stream closes after this long without a waiter, so that an idle agent has no connection.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Recent endings, for waiters that come late. A miss costs only the time until the query.
 const RECENT_ENDING_CAPACITY: usize = 16_384;
 
@@ -95,9 +97,10 @@ impl Shared {
     /// An error is no subject's ending. The next waiter starts the tracker again.
     async fn track_subjects(self: Arc<Self>) {
         loop {
-            let Err(error) = self.follow_subjects().await;
-            for (_, waiter) in lock_mutex(&self.state).waiters.drain() {
-                waiter.send_replace(Some(Err(error.clone())));
+            if let Err(error) = self.follow_subjects().await {
+                for (_, waiter) in lock_mutex(&self.state).waiters.drain() {
+                    waiter.send_replace(Some(Err(error.clone())));
+                }
             }
             while lock_mutex(&self.state).waiters.is_empty() {
                 self.has_unqueried.notified().await;
@@ -105,13 +108,16 @@ impl Shared {
         }
     }
 
-    async fn follow_subjects(&self) -> Result<std::convert::Infallible> {
+    /// Returns once the tracker is idle.
+    async fn follow_subjects(&self) -> Result<()> {
         let types = vec![EventType::Outcome];
         let request =
             EventsRequest { types, agent: Some(self.agent.clone()), ..Default::default() };
         let stream = self.client.follow_events(request).await?;
-        let Err(error) = tokio::try_join!(self.read_events(stream), self.run_queries());
-        Err(error)
+        tokio::select! {
+            Err(error) = self.read_events(stream) => Err(error),
+            result = self.run_queries() => result,
+        }
     }
 
     async fn read_events(&self, mut stream: EventStream) -> Result<std::convert::Infallible> {
@@ -133,7 +139,7 @@ impl Shared {
         }
     }
 
-    async fn run_queries(&self) -> Result<std::convert::Infallible> {
+    async fn run_queries(&self) -> Result<()> {
         loop {
             let subjects = std::mem::take(&mut lock_mutex(&self.state).unqueried);
             let mut messages = Vec::new();
@@ -155,7 +161,11 @@ impl Shared {
                     self.record_outcome(Subject::from_message(key.id, key.send_id), &outcome);
                 }
             }
-            self.has_unqueried.notified().await;
+            while tokio::time::timeout(IDLE_TIMEOUT, self.has_unqueried.notified()).await.is_err() {
+                if lock_mutex(&self.state).waiters.is_empty() {
+                    return Ok(());
+                }
+            }
             tokio::time::sleep(QUERY_DELAY).await;
         }
     }

@@ -1,4 +1,4 @@
-//! Reads the transcripts of all of an agent's tasks through one poll.
+//! Reads the transcripts of all of a client's tasks through one poll.
 //!
 //! Each read states its own index, so after any failure the open reads are simply sent again.
 
@@ -33,8 +33,8 @@ struct OpenRead {
     page: oneshot::Sender<Result<TranscriptPage>>,
 }
 
-/// The cursors whose indexes the node has not stored yet, by task, request and attempt.
-type Acknowledgements = HashMap<(TaskId, Option<SendId>, Option<u32>), TranscriptCursor>;
+/// The cursors whose indexes the node has not stored yet, by agent, task, request and attempt.
+type Acknowledgements = HashMap<(Name, TaskId, Option<SendId>, Option<u32>), TranscriptCursor>;
 
 impl TranscriptReader {
     pub fn start(client: Client) -> Self {
@@ -55,18 +55,18 @@ impl TranscriptReader {
     /// Acknowledges the entries below `index` in the background.
     pub fn acknowledge_entries(&self, cursor: &TranscriptCursor, index: u64) {
         self.acknowledgements.send_modify(|cursors| {
-            let key = (cursor.task, cursor.request_send_id, cursor.attempt);
+            let key = (cursor.agent.clone(), cursor.task, cursor.request_send_id, cursor.attempt);
             let cursor = cursors.entry(key).or_insert_with(|| cursor.clone());
             cursor.index = cursor.index.max(Some(index));
         });
     }
 
-    /// Waits until the acknowledgements are durable.
-    pub async fn flush(&self) -> Result<()> {
+    /// Waits until the acknowledgements of `agent` are durable.
+    pub async fn flush(&self, agent: &Name) -> Result<()> {
         let mut cursors = self.acknowledgements.subscribe();
-        let wait = async {
-            cursors.wait_for(HashMap::is_empty).await.map(drop).map_err(|_| Error::Closed)
-        };
+        let is_flushed = |cursors: &Acknowledgements| cursors.keys().all(|key| key.0 != *agent);
+        let wait =
+            async { cursors.wait_for(is_flushed).await.map(drop).map_err(|_| Error::Closed) };
         apply_timeout(FLUSH_TIMEOUT, wait).await
     }
 }
@@ -153,7 +153,7 @@ async fn post_acknowledgements(client: Client, cursors: watch::Sender<Acknowledg
             Ok(cursors) => cursors
                 .iter()
                 .take(MAX_BATCH_ITEMS)
-                .map(|(key, cursor)| (*key, cursor.clone()))
+                .map(|(key, cursor)| (key.clone(), cursor.clone()))
                 .collect(),
             Err(_) => return,
         };

@@ -1,6 +1,6 @@
 //! JSON over pooled HTTP connections, with a timeout on every call.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -20,6 +20,7 @@ use crate::connector::build_connector;
 use crate::replicas::ReplicaSet;
 use crate::retry::retry_call;
 use crate::stream_frame::PROTOCOL;
+use crate::transcripts::TranscriptReader;
 use crate::types::limits::MAX_BODY_BYTES;
 use crate::types::{ApiError, ErrorCode, ErrorResponse, ROTATION_SECRET_HEADER, ReplicaTerm};
 use crate::{Error, Result, lock_mutex};
@@ -42,6 +43,8 @@ struct Connection {
     lease_replicas: Arc<ReplicaSet>,
     uses_stream: bool,
     lookups: Arc<Semaphore>,
+    /// The agents own it, since its tasks own a client.
+    transcripts: Arc<Mutex<Weak<TranscriptReader>>>,
     authorization: HeaderValue,
     rotation_secrets: Option<HeaderValue>,
 }
@@ -87,6 +90,7 @@ impl Client {
             replicas: ReplicaSet::new(&urls, builder.build(connector.clone())),
             lease_replicas: ReplicaSet::new(&urls, builder.build(connector)),
             uses_stream: true,
+            transcripts: Arc::default(),
             lookups: Arc::new(Semaphore::new(MAX_OPEN_LOOKUPS)),
             authorization,
             rotation_secrets: None,
@@ -116,6 +120,14 @@ impl Client {
             uses_stream: false,
             ..(*self.0).clone()
         }))
+    }
+
+    pub(crate) fn get_or_start_transcripts(&self) -> Arc<TranscriptReader> {
+        let mut shared = lock_mutex(&self.0.transcripts);
+        let reader =
+            shared.upgrade().unwrap_or_else(|| TranscriptReader::start(self.clone()).into());
+        *shared = Arc::downgrade(&reader);
+        reader
     }
 
     /// As [`retry_call`], for a call of which an application can cause any number at once.

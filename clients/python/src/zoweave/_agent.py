@@ -4,7 +4,7 @@ import asyncio
 import re
 import secrets
 from collections.abc import AsyncGenerator
-from contextlib import AsyncExitStack, aclosing
+from contextlib import aclosing
 from functools import partial
 from typing import Unpack, cast
 from urllib.parse import quote
@@ -16,7 +16,7 @@ from ._replies import ReplyQueue, ReplyRoute
 from ._sender import Sender
 from ._server import AsyncServer, MessageHandler, TaskHandler
 from ._task import AsyncTask
-from ._transport import MAX_BATCH_ITEMS, Transport
+from ._transport import MAX_BATCH_ITEMS
 from ._types import (
     DeadLetter,
     JsonObject,
@@ -37,12 +37,12 @@ class AsyncAgent:
     Cancelling a call stops its repetition. What the node has already stored is still delivered.
     """
 
-    def __init__(self, transport: Transport, leases: LeaseKeeper, info: JsonObject) -> None:
+    def __init__(self, sender: Sender, leases: LeaseKeeper, info: JsonObject) -> None:
         self.name: str = info["name"]
         self.id: str = info["id"]
         self.address: str = info["address"]
-        self._sender = Sender(transport, self.name)
-        self._create_consumer = partial(Consumer, transport, leases, self.name)
+        self._sender = sender
+        self._create_consumer = partial(Consumer, sender.transport, leases, [self.name])
         self._replies = ReplyQueue(self._create_consumer)
         # No consumer polls it. It tells the tasks of this handle from those that it must resume.
         self._task_queue = secrets.token_hex(16)
@@ -170,15 +170,8 @@ class AsyncAgent:
         if the requester or a node ends the task first. No exception's text is sent to the peer.
         """
         consumer = self._create_consumer(options)
-        self._servers.append(AsyncServer(self._sender, consumer, on_message, on_task))
+        self._servers.append(AsyncServer(lambda _: self._sender, consumer, on_message, on_task))
         return self._servers[-1]
-
-    async def _close(self) -> None:
-        async with AsyncExitStack() as stack:
-            stack.push_async_callback(self._sender.tracker.close)
-            stack.push_async_callback(self._replies.close)
-            stack.push_async_callback(self._sender.transcripts.close)
-            await self._sender.wait_until_empty()
 
     async def _report_failure(self, message_id: str, route: ReplyRoute) -> None:
         if error := await self._sender.tracker.wait_for_message(message_id):

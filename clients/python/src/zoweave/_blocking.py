@@ -9,6 +9,7 @@ import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
+from functools import partial
 from typing import Any, Self, Unpack
 
 from ._agent import AsyncAgent
@@ -77,6 +78,11 @@ class Task:
 
     def flush(self) -> None:
         self._thread.run_coroutine(self._task.flush())
+
+    def suspend(
+        self, question: object, checkpoint: object, *, state: TaskState = "input_required"
+    ) -> None:
+        self._thread.run_coroutine(self._task.suspend(question, checkpoint, state=state))
 
     def cancel(self) -> None:
         self._thread.run_coroutine(self._task.cancel())
@@ -160,36 +166,7 @@ class Agent:
     ) -> Server:
         """Starts running handlers on a thread pool."""
 
-        async def run_message_handler(message: Message) -> object:
-            assert on_message
-            return await self._thread.start_handler(on_message, message)
-
-        async def run_task_handler(request: Message, async_task: AsyncTask) -> object:
-            assert on_task
-            assert isinstance(async_task, WorkerTask)
-            task = Task(self._thread, async_task)
-            handler = self._thread.start_handler(on_task, request, task)
-            try:
-                return await asyncio.shield(handler)
-            except asyncio.CancelledError:
-                task.interrupted.set()
-                # The thread occupies its slot until it returns. Only cancel_handlers abandons it.
-                if async_task._ending.done():
-                    with suppress(Exception):
-                        await handler
-                handler.cancel()
-                raise
-
-        def start_server() -> AsyncServer:
-            return self._agent.serve(
-                run_message_handler if on_message else None,
-                on_task=run_task_handler if on_task else None,
-                **options,
-            )
-
-        # An exiting interpreter starts no thread, so the first one starts now.
-        self._thread.handler_pool.submit(lambda: None)
-        return Server(self._thread, self._thread.run_function(start_server))
+        return _start_server(self._thread, self._agent.serve, on_message, on_task, options)
 
 
 class Client:
@@ -207,6 +184,17 @@ class Client:
 
     def open_agent(self, name: str) -> Agent:
         return Agent(self._thread, self._thread.run_coroutine(self._client.open_agent(name)))
+
+    def serve(
+        self,
+        on_message: Callable[[Message], object] | None = None,
+        *,
+        on_task: Callable[[Message, Task], object] | None = None,
+        agents: Sequence[str] | None = None,
+        **options: Unpack[ServeOptions],
+    ) -> Server:
+        serve = partial(self._client.serve, agents=agents)
+        return _start_server(self._thread, serve, on_message, on_task, options)
 
     def follow_events(
         self, *, types: Sequence[str] = (), agent: str | None = None
@@ -238,3 +226,42 @@ class Client:
         if self._thread.handler_pool.unfinished_count:
             self.close()
             self._thread.handler_pool.shutdown()
+
+
+def _start_server(
+    thread: LoopThread,
+    serve: Callable[..., AsyncServer],
+    on_message: Callable[[Message], object] | None,
+    on_task: Callable[[Message, Task], object] | None,
+    options: ServeOptions,
+) -> Server:
+    async def run_message_handler(message: Message) -> object:
+        assert on_message
+        return await thread.start_handler(on_message, message)
+
+    async def run_task_handler(request: Message, async_task: AsyncTask) -> object:
+        assert on_task
+        assert isinstance(async_task, WorkerTask)
+        task = Task(thread, async_task)
+        handler = thread.start_handler(on_task, request, task)
+        try:
+            return await asyncio.shield(handler)
+        except asyncio.CancelledError:
+            task.interrupted.set()
+            # The thread occupies its slot until it returns. Only cancel_handlers abandons it.
+            if async_task._ending.done():
+                with suppress(Exception):
+                    await handler
+            handler.cancel()
+            raise
+
+    def start_server() -> AsyncServer:
+        return serve(
+            run_message_handler if on_message else None,
+            on_task=run_task_handler if on_task else None,
+            **options,
+        )
+
+    # An exiting interpreter starts no thread, so the first one starts now.
+    thread.handler_pool.submit(lambda: None)
+    return Server(thread, thread.run_function(start_server))

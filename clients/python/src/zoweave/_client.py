@@ -1,18 +1,24 @@
 """The connection to one node."""
 
+import asyncio
 import os
 from collections.abc import Sequence
 from contextlib import AsyncExitStack
-from typing import Any, Self
+from typing import Any, Self, Unpack
 from urllib.parse import quote
 
 from ._agent import AsyncAgent
+from ._consumer import Consumer
 from ._errors import ApiError
 from ._events import EventStream
 from ._lease import LeaseKeeper
-from ._server import close_servers
+from ._sender import Sender
+from ._server import AsyncServer, MessageHandler, TaskHandler, close_servers
+from ._transcripts import TranscriptReader
 from ._transport import Transport
-from ._types import JsonObject
+from ._types import JsonObject, ServeOptions
+
+_DEFAULT_SERVE_OPTIONS: ServeOptions = {"concurrency": 64, "concurrency_per_agent": 1}
 
 
 class AsyncClient:
@@ -28,6 +34,9 @@ class AsyncClient:
         self._transport = Transport(url, token)
         self._leases = LeaseKeeper(Transport(url, token, uses_stream=False))
         self._agents: dict[str, AsyncAgent] = {}
+        self._transcripts = TranscriptReader(self._transport)
+        self._senders: dict[str, Sender] = {}
+        self._servers: list[AsyncServer] = []
 
     async def open_agent(self, name: str) -> AsyncAgent:
         """Returns the agent with this name, and creates it if the node has none."""
@@ -38,9 +47,28 @@ class AsyncClient:
             if error.code not in ("not_found", "unavailable"):
                 raise
             info = await self.call_api("POST", "/v1/agents", {"name": name})
-        return self._agents.setdefault(
-            info["name"], AsyncAgent(self._transport, self._leases, info)
-        )
+        agent = AsyncAgent(self._get_sender(info["name"]), self._leases, info)
+        return self._agents.setdefault(agent.name, agent)
+
+    def serve(
+        self,
+        on_message: MessageHandler | None = None,
+        *,
+        on_task: TaskHandler | None = None,
+        agents: Sequence[str] | None = None,
+        **options: Unpack[ServeOptions],
+    ) -> AsyncServer:
+        """As AsyncAgent.serve, for any number of agents through one poll.
+
+        By default it serves every agent that the token covers, including those created later.
+        A handler finds the recipient in message.agent.
+        """
+        if isinstance(agents, str):
+            raise TypeError("agents must be a list of names, not str")
+        names = None if agents is None else list(agents)
+        consumer = Consumer(self._transport, self._leases, names, _DEFAULT_SERVE_OPTIONS | options)
+        self._servers.append(AsyncServer(self._get_sender, consumer, on_message, on_task))
+        return self._servers[-1]
 
     async def follow_events(
         self, *, types: Sequence[str] = (), agent: str | None = None
@@ -60,11 +88,25 @@ class AsyncClient:
         async with AsyncExitStack() as stack:
             stack.callback(self._leases.close)
             stack.push_async_callback(self._transport.close)
+            stack.push_async_callback(self._close_trackers)
             for agent in self._agents.values():
-                stack.push_async_callback(agent._close)
+                stack.push_async_callback(agent._replies.close)
+            stack.push_async_callback(self._transcripts.close)
+            stack.push_async_callback(self._flush_senders)
             # Servers close first, since a handler may send as any agent.
             servers = [server for agent in self._agents.values() for server in agent._servers]
-            await close_servers(servers, cancel_handlers)
+            await close_servers(servers + self._servers, cancel_handlers)
+
+    def _get_sender(self, agent: str) -> Sender:
+        if agent not in self._senders:
+            self._senders[agent] = Sender(self._transport, self._transcripts, agent)
+        return self._senders[agent]
+
+    async def _close_trackers(self) -> None:
+        await asyncio.gather(*(sender.tracker.close() for sender in self._senders.values()))
+
+    async def _flush_senders(self) -> None:
+        await asyncio.gather(*(sender.wait_until_empty() for sender in self._senders.values()))
 
     async def __aenter__(self) -> Self:
         return self

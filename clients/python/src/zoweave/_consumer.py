@@ -12,14 +12,14 @@ from collections import Counter
 from collections.abc import Callable
 from typing import Any, Literal, TypeAlias
 
-from ._errors import ZoweaveError
+from ._errors import RetryLaterError, ZoweaveError
 from ._lease import LeaseKeeper
 from ._transport import MAX_BATCH_ITEMS, POLL_WAIT_MS, Backoff, Transport
 from ._types import JsonObject, Message, ServeOptions, to_milliseconds
 
-Settlement: TypeAlias = Literal["acknowledge", "release", "reject"]
-_Key: TypeAlias = tuple[str, str, str | None, int]
-_KEY_FIELDS = ("sender", "id", "send_id", "restart_count")
+Settlement: TypeAlias = Literal["acknowledge", "release", "reject", "suspend"] | RetryLaterError
+_Key: TypeAlias = tuple[str, str, str, str | None, int]
+_KEY_FIELDS = ("agent", "sender", "id", "send_id", "restart_count")
 
 _DEFAULT_LEASE = 15
 # Seconds for which close waits for an unreachable node.
@@ -31,7 +31,11 @@ _MAX_POSTED_SETTLEMENTS = 64
 
 class Consumer:
     def __init__(
-        self, transport: Transport, leases: LeaseKeeper, agent: str, options: ServeOptions
+        self,
+        transport: Transport,
+        leases: LeaseKeeper,
+        agents: list[str] | None,
+        options: ServeOptions,
     ) -> None:
         self.id = secrets.token_hex(16)
         self.concurrency = options.get("concurrency", 1)
@@ -39,12 +43,12 @@ class Consumer:
         self._stop_renewals: Callable[[], object] | None = None
         self._lease = options.get("lease", _DEFAULT_LEASE)
         self._transport = transport
-        self._agent = agent
         self._request: JsonObject = {
             "consumer": self.id,
-            "agents": [agent],
+            "agents": agents,
             "queue": options.get("queue"),
             "max_in_flight": self.concurrency,
+            "max_in_flight_per_agent": options.get("concurrency_per_agent"),
             "wait_ms": POLL_WAIT_MS,
             "lease_ms": to_milliseconds(self._lease),
             "redeliver": options.get("redeliver", False),
@@ -60,8 +64,9 @@ class Consumer:
         # The seen keys that were offered again since their settlement was last posted.
         self._reoffered_keys: set[_Key] = set()
         self._poll_timeout: asyncio.Timeout | None = None
-        self._queued_keys: dict[Settlement, list[_Key]] = {}
-        self._posted_counts: Counter[Settlement] = Counter()
+        # Both by the route of their settlement.
+        self._queued_keys: dict[str, list[_Key]] = {}
+        self._posted_counts: Counter[str] = Counter()
         # A task that fails stays here, so that close raises its error and releases nothing.
         self._settling: set[asyncio.Task[None]] = set()
 
@@ -82,11 +87,10 @@ class Consumer:
         self._request["cursor"] = response["cursor"]
         messages = []
         for fields in response["messages"]:
-            restart_count = fields.get("restart_count", 0)
-            key = (fields["sender"], fields["id"], fields.get("send_id"), restart_count)
+            key = _build_key(message := Message.from_json(fields))
             if key not in self._seen_keys:
                 self._seen_keys.add(key)
-                messages.append(Message.from_json(fields))
+                messages.append(message)
             else:
                 self._reoffered_keys.add(key)
         return messages
@@ -97,8 +101,11 @@ class Consumer:
 
     def settle_message(self, message: Message, settlement: Settlement) -> None:
         """Repeats the settlement in the background until the hub has confirmed it."""
-        key = (message.sender, message.id, message.send_id, message.restart_count)
-        self._queue_settlement(key, settlement)
+        if isinstance(settlement, RetryLaterError):
+            route = f"retry?delay_ms={to_milliseconds(settlement.delay)}"
+        else:
+            route = settlement
+        self._queue_settlement(_build_key(message), route)
 
     async def close(self) -> None:
         """Waits until each settlement is confirmed, and releases the other claims."""
@@ -125,7 +132,7 @@ class Consumer:
             finally:
                 self._poll_timeout = None
 
-    def _queue_settlement(self, key: _Key, settlement: Settlement) -> None:
+    def _queue_settlement(self, key: _Key, settlement: str) -> None:
         queued_keys = self._queued_keys.setdefault(settlement, [])
         queued_keys.append(key)
         if len(queued_keys) == 1:
@@ -139,14 +146,14 @@ class Consumer:
             await asyncio.gather(*self._settling)
         await self._transport.retry_request("POST", "/v1/inbox", self._request | {"close": True})
 
-    async def _post_settlements(self, settlement: Settlement) -> None:
-        queued_keys = self._queued_keys[settlement]
+    async def _post_settlements(self, settlement: str) -> None:
+        queued_keys = self._queued_keys.setdefault(settlement, [])
         backoff = Backoff()
         while queued_keys and self._posted_counts[settlement] < _MAX_POSTED_SETTLEMENTS:
             keys = queued_keys[:MAX_BATCH_ITEMS]
             del queued_keys[:MAX_BATCH_ITEMS]
             self._reoffered_keys.difference_update(keys)
-            messages = [dict(zip(_KEY_FIELDS, key, strict=True), agent=self._agent) for key in keys]
+            messages = [dict(zip(_KEY_FIELDS, key, strict=True)) for key in keys]
             body = {"consumer": self.id, "messages": messages}
             self._posted_counts[settlement] += len(keys)
             response = await self._transport.retry_request("POST", f"/v1/inbox/{settlement}", body)
@@ -162,4 +169,11 @@ class Consumer:
                 self._poll_timeout = None
             if "unconfirmed" in response["items"]:
                 await backoff.sleep(ZoweaveError("its hub has not confirmed a settlement"))
+        if not (queued_keys or self._posted_counts[settlement]):
+            self._queued_keys.pop(settlement, None)
+            del self._posted_counts[settlement]
         self._settling -= {asyncio.current_task()}
+
+
+def _build_key(message: Message) -> _Key:
+    return message.agent, message.sender, message.id, message.send_id, message.restart_count

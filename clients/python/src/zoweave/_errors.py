@@ -6,6 +6,8 @@ from typing import Any, Self
 
 from ._types import JsonObject, TaskState
 
+_MAX_RETRY_DELAY = 7 * 24 * 3600
+
 
 class ZoweaveError(Exception):
     is_transient = False
@@ -76,6 +78,19 @@ class TaskError(ZoweaveError):
         self.state = state
         self.reason = reason
         self.payload = payload
+
+
+class RetryLaterError(Exception):
+    """A handler raises it to get its message or task again after delay seconds, at any worker.
+
+    It counts toward max_attempts. The sender's later mail to that queue wait, but not for a task.
+    """
+
+    def __init__(self, delay: float) -> None:
+        if not 0 <= delay <= _MAX_RETRY_DELAY:
+            raise ValueError(f"{delay = } is not between 0 and {_MAX_RETRY_DELAY} seconds")
+        super().__init__(f"retry after {delay} s")
+        self.delay = delay
 
 
 class TaskRestartedError(ZoweaveError):

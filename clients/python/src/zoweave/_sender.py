@@ -22,11 +22,11 @@ from ._writer import ChunkWriter
 class Sender:
     """Each submit method returns once the node has stored the item durably."""
 
-    def __init__(self, transport: Transport, agent: str) -> None:
+    def __init__(self, transport: Transport, transcripts: TranscriptReader, agent: str) -> None:
         self.transport = transport
         self.agent = agent
         self.tracker = Tracker(transport, agent)
-        self.transcripts = TranscriptReader(transport)
+        self.transcripts = transcripts
         self.active_writers: set[ChunkWriter] = set()
         self._batcher = Batcher(transport, agent)
 
@@ -76,6 +76,7 @@ class Sender:
             "queue": options.get("queue"),
             "reply_queue": reply_queue,
             "use_transcript": True,
+            "parent": options.get("parent"),
         }
         change = await self._batcher.submit_item(
             b'{"task":%b}', _format_target(to, options), request, options

@@ -7,8 +7,8 @@ from contextlib import suppress
 from functools import partial
 from typing import Any, TypeAlias
 
-from ._consumer import Consumer
-from ._errors import ApiError, UnconfirmedError, ZoweaveError
+from ._consumer import Consumer, Settlement
+from ._errors import ApiError, RetryLaterError, UnconfirmedError, ZoweaveError
 from ._sender import Sender
 from ._task import AsyncTask, WorkerTask
 from ._transport import logger
@@ -26,12 +26,12 @@ class AsyncServer:
 
     def __init__(
         self,
-        sender: Sender,
+        get_sender: Callable[[str], Sender],
         consumer: Consumer,
         on_message: MessageHandler | None,
         on_task: TaskHandler | None,
     ) -> None:
-        self._sender = sender
+        self._get_sender = get_sender
         self._on_message = on_message
         self._on_task = on_task
         self._consumer = consumer
@@ -67,7 +67,7 @@ class AsyncServer:
     async def _run_until_closed(self) -> None:
         await asyncio.wait([self._polling])
         if not self._polling.cancelled() and (error := self._polling.exception()):
-            logger.error("the server of %s stopped: %s", self._sender.agent, error)
+            logger.error("a server has stopped: %s", error)
             self._waiting.clear()
             raise error
         if self._handlers:
@@ -89,7 +89,8 @@ class AsyncServer:
         if not context or context["role"] != "worker":
             self._waiting.append((message, None))
         elif context["state"] == "submitted":
-            self._waiting.append((message, WorkerTask(self._sender, context["id"], message)))
+            task = WorkerTask(self._get_sender(message.agent), context["id"], message)
+            self._waiting.append((message, task))
         else:
             # Another consumer has left this task. Rejecting its input fails it, if it is open.
             is_input = context["state"] != "canceled"
@@ -123,25 +124,28 @@ class AsyncServer:
 
     def _finish_task(self, request: Message, task: WorkerTask, _: object) -> None:
         """A rejection makes the node fail a task that would stay open without a handler."""
-        self._consumer.settle_message(request, "acknowledge" if task._has_ended else "reject")
+        settlement: Settlement = "acknowledge" if task._has_ended else task._settlement
+        self._consumer.settle_message(request, settlement)
         task._ending.cancel()
 
     async def _run_message_handler(self, message: Message) -> None:
-        is_handled = False
+        settlement: Settlement = "reject"
         try:
             if self._on_message:
                 reply = await self._on_message(message)
                 if reply is not None and message.reply_queue:
                     await self._submit_reply(message, reply)
-                is_handled = True
+                settlement = "acknowledge"
+        except RetryLaterError as retry:
+            settlement = retry
         except Exception:
             logger.exception("the handler of message %s failed", message.id)
         finally:
-            self._consumer.settle_message(message, "acknowledge" if is_handled else "reject")
+            self._consumer.settle_message(message, settlement)
 
     async def _submit_reply(self, request: Message, reply: object) -> None:
         try:
-            await self._sender.submit_reply(request, reply)
+            await self._get_sender(request.agent).submit_reply(request, reply)
         except ZoweaveError as error:
             cause = error.__cause__ if isinstance(error, UnconfirmedError) else error
             if not (isinstance(cause, ZoweaveError) and cause.is_transient):
@@ -152,14 +156,21 @@ class AsyncServer:
         code = None
         try:
             result = await self._on_task(request, task) if self._on_task else ""
-            if not task.is_finished:
+            if task._is_suspended:
+                task._settlement = "suspend"
+            elif not task.is_finished:
                 await task.send_update(result, state="completed" if self._on_task else "rejected")
+        except RetryLaterError as retry:
+            # No chunk of this attempt may follow one of the next.
+            with suppress(ZoweaveError):
+                await task._flush_now()
+            task._settlement = retry
         except Exception as error:
             code = error.code if isinstance(error, ApiError) else None
             if not (code == "task_ended" and task._has_ended):
                 logger.exception("the handler of task %s failed", task.id)
         finally:
-            if not task._has_ended:
+            if not task._has_ended and task._settlement == "reject":
                 reason = "too_large" if code == "too_large" else "handler_error"
                 with suppress(ZoweaveError):
                     await task._flush_now()

@@ -9,6 +9,7 @@ from collections.abc import Mapping
 from contextlib import suppress
 from typing import Self
 
+from ._consumer import Settlement
 from ._errors import (
     ApiError,
     ClosedError,
@@ -67,6 +68,7 @@ class AsyncTask:
         self._prefetch: asyncio.TimerHandle | asyncio.Task[None] | None = None
         # The node has reported the task's end.
         self._has_ended = False
+        self._is_suspended = False
         # The terminal state that this side has submitted. The task's end can overtake the response.
         self._final_state: TaskState | None = None
 
@@ -124,6 +126,21 @@ class AsyncTask:
         """Waits until all written chunks are durable."""
         if self._writer:
             await self._writer.flush()
+
+    async def suspend(
+        self, question: object, checkpoint: object, *, state: TaskState = "input_required"
+    ) -> None:
+        """Asks the requester, and leaves the task open without a handler once this one returns.
+
+        When input arrives, any worker's handler gets the request again, with checkpoint in
+        request.checkpoint, and reads that input. The handler's present result is ignored.
+        """
+        if state in TERMINAL_STATES:
+            raise ApiError("invalid_request", f"{state = } would end the task")
+        await self._flush_now()
+        request = {"payload": encode_payload(question), "checkpoint": encode_payload(checkpoint)}
+        await self._submit_update({"state": state, **request}, {})
+        self._is_suspended = True
 
     async def cancel(self) -> None:
         await self.send_update(state="canceled")
@@ -276,6 +293,8 @@ class WorkerTask(AsyncTask):
         super().__init__(sender, task_id, request.request_send_id)
         self._cursor["attempt"] = request.attempt
         self._retry_deadline = time.monotonic() + request.compute_lifetime()
+        # The settlement of the request if the task is still open when its handler has returned.
+        self._settlement: Settlement = "reject"
         self._ending = asyncio.create_task(self._watch_end())
 
     async def _watch_end(self) -> bool:

@@ -6,6 +6,7 @@ its registration, or after a gap, is queried once. From then on the stream suffi
 
 import asyncio
 from collections import OrderedDict
+from contextlib import suppress
 from typing import TypeAlias
 
 from ._errors import ClosedError, DeliveryError
@@ -18,6 +19,8 @@ Subject: TypeAlias = tuple[str, str | None]
 
 # Most subjects end within this many seconds, and then need no query.
 _QUERY_DELAY = 0.1
+# Seconds without a waiter after which the event stream closes, so that an idle agent has no poll.
+_IDLE_TIMEOUT = 30
 # Recent endings, for waiters that come late. A miss costs only the time until the query.
 _RECENT_ENDING_CAPACITY = 16_384
 # The latest keyed sends whose send_id is kept. It exceeds a batch.
@@ -85,8 +88,10 @@ class Tracker:
             request = {"agent": self._agent, "types": ["outcome"]}
             stream = await EventStream.open(self._transport, request)
             async with asyncio.TaskGroup() as group:
-                group.create_task(self._read_events(stream))
-                group.create_task(self._run_queries())
+                reading = group.create_task(self._read_events(stream))
+                await self._run_queries()
+                self._background = None
+                reading.cancel()
         except* Exception as errors:
             self._fail_waiters(errors.exceptions[0])
 
@@ -101,6 +106,7 @@ class Tracker:
                 self._has_unqueried.set()
 
     async def _run_queries(self) -> None:
+        """Returns once the tracker is idle."""
         while True:
             keys = [
                 {"agent": self._agent, "id": message_id, "send_id": send_id}
@@ -113,7 +119,11 @@ class Tracker:
                 response = await self._transport.retry_request("POST", "/v1/batch/outcomes", body)
                 for key, outcome in zip(body["messages"], response["items"], strict=True):
                     self._record_outcome((outcome["id"], key["send_id"]), outcome)
-            await self._has_unqueried.wait()
+            while not self._has_unqueried.is_set():
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(self._has_unqueried.wait(), _IDLE_TIMEOUT)
+                if not (self._waiters or self._has_unqueried.is_set()):
+                    return
             await asyncio.sleep(_QUERY_DELAY)
 
     def _record_outcome(self, subject: Subject, outcome: JsonObject) -> None:

@@ -1,4 +1,4 @@
-"""Reads the transcripts of all of an agent's tasks through one poll.
+"""Reads the transcripts of all of a client's tasks through one poll.
 
 Each read states its own index, so after any failure the open reads are simply sent again.
 """

@@ -45,19 +45,26 @@ class SendOptions(SubmitOptions, total=False):
 class TaskOptions(SubmitOptions, total=False):
     timeout: float
     """Seconds until the task's deadline. By default, the node's message_ttl."""
+    parent: str
+    """The id of another task of this agent. Unless that one completes, its end cancels this one."""
 
 
 class ServeOptions(TypedDict, total=False):
     queue: str
     """The queue to read. By default, the unnamed queue."""
     concurrency: int
-    """The most handlers that run at once. The default, 1, handles messages in order."""
+    """The most handlers that run at once. The default, 1, handles messages in order.
+
+    For a client's server the default is 64.
+    """
+    concurrency_per_agent: int
+    """The same limit for each agent of a client's server. By default, 1."""
     lease: float
     """Seconds after this process dies until the node gives up its claims. By default, 15."""
     redeliver: bool
     """For idempotent handlers: if this process dies, another one gets its unfinished messages."""
     max_attempts: int
-    """With redeliver, a message fails once this many consumers have died with it. By default, 5."""
+    """A message fails after this many retries, or with redeliver deaths. By default, 5."""
     redeliver_delay: float
     """Seconds before a message's third attempt, doubled for each later one. By default, 1."""
 
@@ -130,13 +137,15 @@ class Message:
     late_reply_to: str | None = None
     """Replaces reply_to if the answered message has expired and its id now names a later one."""
     restart_count: int = 0
-    """How often the message's task has returned to this server from another one."""
+    """How often the message was postponed, or its task has returned here from another server."""
     has_earlier_answer: bool = False
     """For a task's redelivered request: an earlier attempt was offered an answer."""
     request_send_id: str | None = None
     """For a task's message, the send_id of the task's request."""
     index: int | None = None
     """For an update that a task's handle yields, its index in the task's transcript."""
+    checkpoint: Any = None
+    """For a task's request, the checkpoint with which a handler has last suspended it."""
 
     @classmethod
     def from_json(cls, fields: JsonObject) -> Self:
@@ -163,6 +172,7 @@ class Message:
             has_earlier_answer=fields.get("has_earlier_answer", False),
             request_send_id=fields.get("request_send_id"),
             index=fields.get("index"),
+            checkpoint=decode_payload(fields["checkpoint"]) if "checkpoint" in fields else None,
         )
 
     def compute_lifetime(self) -> float:

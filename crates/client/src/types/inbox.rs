@@ -180,14 +180,17 @@ pub struct ReceivedMessage {
     pub redelivered: bool,
     /// 1, plus the number of such earlier runs. In a transcript, the worker's attempt.
     pub attempt: u32,
-    /// How often the message's task has returned to this consumer from another one. It is part of the
-    /// key: the consumer must stop the task's earlier handler, and start a new one.
+    /// How often the message was retried or suspended, or its task has returned to this consumer from
+    /// another one. It is part of the key: the consumer must stop any earlier handler, and start a new one.
     #[serde(default, skip_serializing_if = "is_default")]
     pub restart_count: u32,
     /// For a task's redelivered request: an earlier attempt was offered an answer to its question.
     /// Input without `reply_to` may follow that answer, and so answers no question of this attempt.
     #[serde(default, skip_serializing_if = "is_default")]
     pub has_earlier_answer: bool,
+    /// For a task's request, the last `checkpoint` that a worker has stored with an update.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checkpoint: Option<Payload>,
 }
 
 impl ReceivedMessage {
@@ -197,7 +200,7 @@ impl ReceivedMessage {
             sender: self.sender,
             id: self.id,
             send_id: Some(self.send_id),
-            restart_count: self.task.map(|_| self.restart_count),
+            restart_count: Some(self.restart_count),
         }
     }
 
@@ -252,6 +255,31 @@ pub enum Settlement {
     /// The task's input answers a question of an earlier attempt. The sender's outcome is
     /// `failed: skipped`, and the task continues. For any other message it equals `reject`.
     Skip,
+    /// The task's request leaves its queue until the task has input, and then any consumer gets it
+    /// again, as the same attempt. For any other message it equals `reject`.
+    Suspend,
+    /// The attempt has failed, and the next follows after the delay. It counts toward `max_attempts`.
+    /// Later messages of the stream wait, unless this is a task's request. It has a route of its own.
+    #[serde(skip)]
+    Retry { delay_ms: u64 },
+}
+
+impl Settlement {
+    pub fn format_path(self) -> String {
+        match self {
+            Self::Retry { delay_ms } => format!("/v1/inbox/retry?delay_ms={delay_ms}"),
+            _ => format!("/v1/inbox/{self}"),
+        }
+    }
+}
+
+impl std::fmt::Display for Settlement {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Retry { .. } => formatter.write_str("retry"),
+            _ => self.serialize(formatter),
+        }
+    }
 }
 
 /// Ends claims. The call can be repeated. The response has one status per message.
@@ -275,7 +303,7 @@ pub enum SettleStatus {
     NotClaimed,
 }
 
-zoweave_types::implement_display_from_serde!(Settlement, SettleStatus);
+zoweave_types::implement_display_from_serde!(SettleStatus);
 
 /// The unfinished messages of one queue.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -25,3 +25,7 @@ pub const MAX_REDELIVER_DELAY_MS: u64 = 300_000;
 
 /// The longest idempotency key.
 pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
+/// The state that a worker stores with a task.
+pub const MAX_CHECKPOINT_BYTES: usize = 1 << 20;
+/// No message lives longer.
+pub const MAX_RETRY_DELAY_MS: u64 = 7 * 24 * 3_600_000;

@@ -37,6 +37,10 @@ pub struct OpenTaskRequest {
     /// The requester reads the worker's messages from the transcript, so no consumer is offered them.
     #[serde(default, skip_serializing_if = "is_default")]
     pub use_transcript: bool,
+    /// Another task of the same agent. The node cancels this task if that one ends in any state
+    /// but `completed`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub parent: Option<TaskId>,
 }
 
 impl OpenTaskRequest {
@@ -51,6 +55,7 @@ impl OpenTaskRequest {
             queue: None,
             reply_queue: None,
             use_transcript: false,
+            parent: None,
         }
     }
 }
@@ -89,6 +94,10 @@ pub struct UpdateTaskRequest {
     /// update acknowledges them.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub read_range: Option<IndexRange>,
+    /// A worker's state, of at most 1 MiB, which replaces the task's earlier one. It is not sent to
+    /// the requester. Each later offer of the task's request has it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub checkpoint: Option<Payload>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub idempotency_key: Option<String>,
     /// Must be true if an earlier call with this `idempotency_key` may have reached the node.

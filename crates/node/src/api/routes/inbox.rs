@@ -1,9 +1,11 @@
 //! Polling, settling and dead letters.
 
 use axum::response::{IntoResponse, Response};
+use serde::Deserialize;
+use utoipa::IntoParams;
 use utoipa_axum::routes;
 use zoweave_client::types::limits::{
-    MAX_BATCH_ITEMS, MAX_LEASE_MS, MAX_REDELIVER_DELAY_MS, MIN_LEASE_MS,
+    MAX_BATCH_ITEMS, MAX_LEASE_MS, MAX_REDELIVER_DELAY_MS, MAX_RETRY_DELAY_MS, MIN_LEASE_MS,
 };
 use zoweave_client::types::*;
 
@@ -21,6 +23,7 @@ pub(super) fn build_routes() -> Routes {
     Routes::new()
         .routes(routes!(poll_inbox))
         .routes(routes!(settle_messages))
+        .routes(routes!(retry_messages))
         .routes(routes!(list_queues))
         .routes(routes!(list_dead_letters))
         .routes(routes!(retry_dead_letters))
@@ -70,6 +73,26 @@ pub(super) async fn settle_messages(
     Ok(Json(Batch {
         items: caller.run_command(InboxCommand::Settle { settlement, request }).await?,
     }))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct RetryDelay {
+    /// How long the messages wait for their next attempt.
+    delay_ms: u64,
+}
+
+/// Ends claims, and offers their messages again after a delay. It counts toward `max_attempts`.
+#[utoipa::path(post, path = "/v1/inbox/retry", params(RetryDelay), request_body = SettleRequest,
+    responses((status = OK, body = Batch<SettleStatus>)))]
+async fn retry_messages(
+    caller: Caller,
+    Query(RetryDelay { delay_ms }): Query<RetryDelay>,
+    request: Json<SettleRequest>,
+) -> JsonResult<Batch<SettleStatus>> {
+    check_range("delay_ms", delay_ms, 0, MAX_RETRY_DELAY_MS)?;
+    settle_messages(caller, Path(Settlement::Retry { delay_ms }), request).await
 }
 
 /// Gives each agent's tokens their own consumer ids, so that a token cannot obtain another

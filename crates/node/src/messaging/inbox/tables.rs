@@ -62,6 +62,13 @@ pub(super) const TASK_RESULTS: Table<ResultKey, (Timestamp, InboxMessage)> =
 pub(super) const TASK_RESULT_EXPIRY: Table<(Timestamp, ResultKey), ()> =
     Table::new(table_ids::RESULT_EXPIRY_BY_TASK);
 
+/// The unfinished messages that a handler has retried or suspended.
+pub(super) const POSTPONEMENTS: Table<InboxKey, Postponement> =
+    Table::new(table_ids::INBOX_POSTPONEMENTS);
+/// Is set in [`InboxMessage::failed_attempt_count`] once a handler has suspended the message's task.
+/// That handler has acted on the message, but its attempt continues.
+pub(super) const SUSPENSION_FLAG: u32 = 1 << 31;
+
 /// The other finished messages of transcripts.
 pub(super) const READ_UPDATES: Table<ReadUpdateKey, InboxMessage> =
     Table::new(table_ids::READ_UPDATES);
@@ -136,7 +143,8 @@ pub(super) struct InboxMessage {
     /// The session log must have it before any outcome: a later copy has extended its expiry, or a
     /// transcript's reader has acknowledged it without a claim.
     pub is_extended: bool,
-    /// How many consumers may have acted on the message without acknowledging it.
+    /// How many consumers may have acted on the message without acknowledging it. See
+    /// [`SUSPENSION_FLAG`] and [`Self::count_failed_attempts`].
     pub failed_attempt_count: u32,
     /// Present for a retried dead letter. Its receipt had this reason.
     pub dead_letter_reason: Option<FailureReason>,
@@ -181,6 +189,18 @@ pub(super) enum State {
     InTranscript(Progress),
     /// Has left its stream until its file is complete.
     AwaitingFile,
+    /// A task's request that waits for its [`Postponement`]. It has left its stream.
+    Suspended {
+        has_timer: bool,
+    },
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Postponement {
+    /// How often the message was postponed. It distinguishes a repeated settlement from a new one.
+    pub count: u32,
+    /// In steady time. Absent while the message waits for its task's input.
+    pub resume_at: Option<Timestamp>,
 }
 
 /// Each variant gets its outcome at least as early as those before it.
@@ -361,13 +381,32 @@ impl InboxMessage {
     }
 
     /// Returns the `restart_count` with which the message is offered to the consumer of its claim.
-    pub fn count_restarts(&self, store: &Store, agent: AgentId) -> u32 {
-        match (&self.state, self.task_context) {
+    pub fn count_restarts(&self, store: &Store, key: InboxKey) -> u32 {
+        let return_count = match (&self.state, self.task_context) {
             (State::Claimed { consumer, .. }, Some(task)) if task.role == TaskRole::Worker => {
-                count_restarts(store, (agent, task.id), consumer)
+                count_restarts(store, (key.agent, task.id), consumer)
             }
             _ => 0,
-        }
+        };
+        return_count.saturating_add(self.get_postponement(store, key).map_or(0, |row| row.count))
+    }
+
+    pub fn count_failed_attempts(&self) -> u32 {
+        self.failed_attempt_count & !SUSPENSION_FLAG
+    }
+
+    pub fn get_postponement(&self, store: &Store, key: InboxKey) -> Option<Postponement> {
+        (self.failed_attempt_count > 0).then(|| store.get(&POSTPONEMENTS, &key))?
+    }
+
+    /// Returns the task of a request that has opened it.
+    pub fn get_opened_task(&self, key: InboxKey) -> Option<TaskStream> {
+        let part = self.copy.task.filter(|part| !part.is_update() && self.task_context.is_some());
+        part.map(|part| key.to_task_stream(part))
+    }
+
+    pub fn is_suspended(&self) -> bool {
+        matches!(self.state, State::Suspended { .. })
     }
 
     pub fn blocks_successors(&self) -> bool {
@@ -394,7 +433,7 @@ impl InboxMessage {
 
     /// Returns whether another consumer's death under `lease` makes the message a dead letter.
     pub fn is_last_attempt(&self, lease: Lease) -> bool {
-        self.failed_attempt_count >= lease.max_attempts.saturating_sub(1)
+        self.count_failed_attempts() >= lease.max_attempts.saturating_sub(1)
     }
 
     pub fn is_stranded(&self) -> bool {
@@ -412,7 +451,10 @@ impl InboxMessage {
 
     /// Whether the message is in its stream's index once it has an ordinal.
     pub fn is_in_stream(&self) -> bool {
-        !self.is_claimed() && !self.is_in_transcript() && self.state != State::AwaitingFile
+        !self.is_claimed()
+            && !self.is_in_transcript()
+            && self.state != State::AwaitingFile
+            && !self.is_suspended()
     }
 
     pub fn is_claimed(&self) -> bool {

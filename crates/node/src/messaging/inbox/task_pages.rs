@@ -69,10 +69,16 @@ pub(super) fn read_page(
     read: &TranscriptRead,
     free_bytes: &mut usize,
 ) -> Result<PageStatus, ApiError> {
+    let stream = TaskStream::new(key, task.peer);
+    // Otherwise the read of a handler that has returned would stay open for as long as the task.
+    if read.cursor.attempt.is_some() && backlog.task_routes.get_suspended_request(stream).is_some()
+    {
+        let message = format!("task {} is suspended, and has no handler", key.1);
+        return Err(ApiError::new(ErrorCode::InvalidState, message));
+    }
     let transcript = Transcript::load_for_role(services.store(), key, task.role);
     let start_index = read.cursor.index.unwrap_or(transcript.header.read_index);
     let page = TranscriptPage { next_index: start_index, ..TranscriptPage::default() };
-    let stream = TaskStream::new(key, task.peer);
     let (is_header_changed, step_count) = (false, 0);
     let mut builder = PageBuilder {
         backlog,

@@ -14,6 +14,8 @@ use zoweave_runtime::RequestId;
 use zoweave_runtime::scheduling::Waiters;
 
 use super::attempts::{check_attempt, check_failure_origin, record_reported_attempt};
+use super::checkpoints::{check_checkpoint, set_checkpoint};
+use super::children::{cancel_children, check_parent};
 use super::confirmations::{check_confirmable, hold_reply, release_replies, require_confirmation};
 use super::readers::{Readers, find_cursor_task};
 use super::submissions::apply_submissions;
@@ -157,6 +159,7 @@ impl TaskCommands {
             services.context.access_rules.unverified_token = None;
             hold_reply(services, command.request, results.into());
         }
+        cancel_children(services, outbox);
         release_replies(services);
         for (key, peer) in std::mem::take(&mut services.tasks.acknowledged) {
             inbox.schedule_settlement(TaskStream::new(key, peer));
@@ -255,6 +258,12 @@ pub(super) fn open_task(
         let message = format!("idempotency_key was already used for task {id}");
         return Err(ApiError::new(ErrorCode::IdempotencyConflict, message));
     }
+    let mut open_parent = None;
+    if let Some(parent_id) = request.parent {
+        let (_, parent) = find_task(services, &agent_name, parent_id)?;
+        check_parent(parent_id, &parent)?;
+        open_parent = request.parent.filter(|_| !parent.state.is_terminal());
+    }
     if !services.tasks.has_capacity() {
         let message = format!("the node has {MAX_OPEN_TASK_COUNT} open tasks, which is the limit");
         return Err(ApiError::new(ErrorCode::Backpressure, message));
@@ -277,6 +286,9 @@ pub(super) fn open_task(
     };
     services.tasks.open_task(services.context, (agent, id), task);
     services.tasks.create_transcript(services.context, (agent, id), request.use_transcript);
+    if open_parent.is_some() {
+        services.tasks.children.add_child(&mut services.context.io.store, (agent, id), open_parent);
+    }
     services.tasks.opened.push(((agent, id), peer));
     // The first call may have opened this task before the restore, and then the worker has ended it.
     if request.retry
@@ -347,7 +359,13 @@ pub(super) fn update_task(
     check_attempt(services.store(), key, request.attempt)?;
     check_update(services, key, &task, state)?;
     check_failure_origin(services.store_mut(), key, &request)?;
+    if let Some(checkpoint) = &request.checkpoint {
+        check_checkpoint(services.store(), task.role, checkpoint)?;
+    }
     let message = outbox.submit_message(services, submission)?;
+    if let Some(checkpoint) = &request.checkpoint {
+        set_checkpoint(services.store_mut(), key, checkpoint);
+    }
     transcript.record_own_update();
     if task.role == TaskRole::Worker {
         if state.is_some_and(TaskState::is_question) {

@@ -66,6 +66,10 @@ pub fn require_confirmation(services: &mut Services, agent: AgentId) {
     services.tasks.confirmations.required_versions.insert(agent, version);
 }
 
+pub(super) fn discard_required_versions(services: &mut Services) {
+    services.tasks.confirmations.required_versions.clear();
+}
+
 pub(super) fn hold_reply(services: &mut Services, request: RequestId, reply: Reply) {
     let versions = std::mem::take(&mut services.tasks.confirmations.required_versions);
     if versions.is_empty() {

@@ -122,6 +122,11 @@ impl Transcript {
         (self.header.selector.has_asked, self.header.selector.has_open_question) = (true, true);
     }
 
+    pub fn has_unread_input(&self) -> bool {
+        let InputSelector { next_number, input_count, .. } = self.header.selector;
+        self.header.read_index < self.header.entry_count || next_number < input_count
+    }
+
     pub fn has_asked_question(&self) -> bool {
         self.header.selector.has_asked
     }

@@ -5,6 +5,8 @@
 //! backup never knew of it.
 
 mod attempts;
+mod checkpoints;
+mod children;
 mod commands;
 mod confirmations;
 mod inputs;
@@ -35,6 +37,7 @@ pub(super) use self::attempts::{
     count_restarts, has_offered_answer, has_refused_failure, record_attempt, record_offered_answer,
     record_request_end,
 };
+pub(super) use self::checkpoints::get_checkpoint;
 pub(super) use self::commands::TaskCommands;
 pub(super) use self::confirmations::require_confirmation;
 pub(super) use self::inputs::Decision;
@@ -149,6 +152,7 @@ fn delete_task(store: &mut Store, key: TaskKey) {
 
 pub(super) struct Tasks {
     confirmations: confirmations::Confirmations,
+    children: children::Children,
     open: BTreeMap<TaskKey, Task>,
     /// The open tasks by peer and by the peer's sequence number.
     by_peer: BTreeSet<(AgentId, u64, TaskKey)>,
@@ -183,6 +187,7 @@ impl Tasks {
             opened: Vec::new(),
             acknowledged: Vec::new(),
             confirmations: Default::default(),
+            children: children::Children::load(store),
             changed_agents: HashSet::default(),
             transcript_expiry: ExpiryIndex::load(
                 store,
@@ -439,6 +444,7 @@ impl Tasks {
             .chain(self.transcript_expiry.next_timeout())
             .chain((!self.changed_transcripts.is_empty()).then(Instant::default))
             .chain(self.confirmations.next_timeout())
+            .chain(self.children.next_timeout())
             .min()
     }
 
@@ -506,6 +512,10 @@ impl Tasks {
             context.io.store.delete(&OPEN_TASKS, &key);
             self.by_peer.remove(&task.build_peer_index_key(key));
             self.by_deadline.remove(&(task.deadline, key));
+            self.children.handle_end(&mut context.io.store, key, state);
+            if task.role == TaskRole::Worker {
+                checkpoints::delete_checkpoint(&mut context.io.store, key);
+            }
             self.ended.push((key, task));
             self.notify_readers(key);
         }

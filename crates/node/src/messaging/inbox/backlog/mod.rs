@@ -9,6 +9,7 @@ mod files;
 mod gaps;
 mod order;
 mod outcomes;
+mod postponements;
 mod releases;
 mod streams;
 mod task_routes;
@@ -337,6 +338,12 @@ impl Backlog {
             | State::AwaitingFile => {}
             State::Delayed => self.delays.set(key, Instant::default()),
             State::Stranded { .. } => self.accounts.add_stranded(key, &message.copy),
+            State::Suspended { has_timer } => {
+                self.accounts.add_claim(key, &message.copy);
+                if *has_timer {
+                    self.delays.set(key, Instant::default());
+                }
+            }
             State::InTranscript(progress) => {
                 self.accounts.add_claim(key, &message.copy);
                 self.held_updates.add_message(key, message, *progress);
@@ -359,6 +366,10 @@ impl Backlog {
             | State::AwaitingFile => {}
             State::Delayed => self.delays.cancel(&key),
             State::Stranded { .. } => self.accounts.remove_stranded(key, &message.copy),
+            State::Suspended { .. } => {
+                self.accounts.remove_claim(key, &message.copy);
+                self.delays.cancel(&key);
+            }
             State::InTranscript(progress) => {
                 self.accounts.remove_claim(key, &message.copy);
                 self.held_updates.remove_message(key, message, progress);

@@ -17,7 +17,7 @@ use crate::messaging::inbox::receipts::queue_outcome;
 use crate::messaging::inbox::sender_checks::is_blocked;
 use crate::messaging::inbox::stored_record::HubNumber;
 use crate::messaging::inbox::tables::{
-    FINISHED, FinishedMessage, InboxKey, InboxMessage, UNCHECKED_RETRIES, UNFINISHED,
+    FINISHED, FinishedMessage, InboxKey, InboxMessage, POSTPONEMENTS, UNCHECKED_RETRIES, UNFINISHED,
 };
 use crate::messaging::inbox::task_effects;
 use crate::messaging::inbox::task_results::record_lost_update;
@@ -174,6 +174,9 @@ impl Backlog {
         self.accounts.release_message(key, &message.copy);
         services.store_mut().delete(&UNFINISHED, &key);
         services.files.handle_inbox_outcome(services.context, message.body_number);
+        if message.get_postponement(services.store(), key).is_some() {
+            services.store_mut().delete(&POSTPONEMENTS, &key);
+        }
         if message.dead_letter_reason.is_some() {
             self.retried_messages.remove(&key);
             services.store_mut().delete(&UNCHECKED_RETRIES, &message.body_number);

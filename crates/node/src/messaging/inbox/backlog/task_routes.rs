@@ -31,8 +31,8 @@ pub struct TaskRoutes {
     owners: HashMap<TaskStream, Option<TaskOwner>>,
     /// The unfinished updates that have an ordinal.
     updates: BTreeMap<UpdateKey, UpdateStatus>,
-    /// The unfinished requests that have opened their task.
-    requests: HashMap<TaskStream, MessageId>,
+    /// The unfinished requests that have opened their task, and whether each is suspended.
+    requests: HashMap<TaskStream, (MessageId, bool)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,7 +55,7 @@ impl TaskRoutes {
     pub(super) fn remove_update(&mut self, key: InboxKey, message: &InboxMessage) {
         if let Some(update_key) = build_update_key(key, message) {
             self.updates.remove(&update_key);
-        } else if let Some(stream) = get_opened_task(key, message) {
+        } else if let Some(stream) = message.get_opened_task(key) {
             self.requests.swap_remove(&stream);
         }
     }
@@ -88,7 +88,12 @@ impl TaskRoutes {
 
     /// Returns the task's request, unless that is finished.
     pub fn get_request(&self, stream: TaskStream) -> Option<InboxKey> {
-        self.requests.get(&stream).map(|id| stream.to_message_key(*id))
+        self.requests.get(&stream).map(|(id, _)| stream.to_message_key(*id))
+    }
+
+    pub fn get_suspended_request(&self, stream: TaskStream) -> Option<InboxKey> {
+        let (id, is_suspended) = self.requests.get(&stream)?;
+        is_suspended.then(|| stream.to_message_key(*id))
     }
 
     pub fn get_owner(&self, stream: TaskStream) -> Option<&TaskOwner> {
@@ -167,6 +172,7 @@ impl Backlog {
     /// Ends the ownership of a task that has ended, once its updates are finished.
     pub fn release_ended_task(&mut self, services: &mut Services, stream: TaskStream) {
         self.held_updates.schedule_task(stream);
+        self.schedule_suspended_task(stream);
         if self.task_routes.owners.contains_key(&stream)
             && services.tasks.get_open_role(stream.key()).is_none()
             && self.task_routes.updates.range(build_range(stream, 0)).next().is_none()
@@ -182,9 +188,9 @@ impl Backlog {
     }
 
     pub(super) fn index_task_update(&mut self, key: InboxKey, message: &InboxMessage) {
-        self.task_routes
-            .requests
-            .extend(get_opened_task(key, message).map(|stream| (stream, key.id)));
+        self.task_routes.requests.extend(
+            message.get_opened_task(key).map(|stream| (stream, (key.id, message.is_suspended()))),
+        );
         let Some(update_key @ (stream, ..)) = build_update_key(key, message) else { return };
         let status = match message.state {
             State::Claimed { .. } => UpdateStatus::Claimed,
@@ -244,11 +250,11 @@ impl Backlog {
         let is_worker = message.task_context.is_some_and(|task| task.role == TaskRole::Worker);
         let Some(part) = message.copy.task.filter(|_| is_worker) else { return };
         let stream = key.to_task_stream(part);
-        if !part.is_update() && message.failed_attempt_count > 0 {
+        if !part.is_update() && message.count_failed_attempts() > 0 {
             record_attempt(
                 services.store_mut(),
                 stream.key(),
-                message.failed_attempt_count.saturating_add(1),
+                message.count_failed_attempts() + 1,
                 consumer,
             );
         }
@@ -342,11 +348,6 @@ fn build_update_key(key: InboxKey, message: &InboxMessage) -> Option<UpdateKey> 
     let part = message.copy.task.filter(|part| part.is_update() && !message.is_in_transcript())?;
     let ordinal = if message.is_cancellation() { CANCELLATION_ORDINAL } else { message.ordinal? };
     Some((key.to_task_stream(part), ordinal, key.id))
-}
-
-fn get_opened_task(key: InboxKey, message: &InboxMessage) -> Option<TaskStream> {
-    let part = message.copy.task.filter(|part| !part.is_update() && message.task_context.is_some());
-    part.map(|part| key.to_task_stream(part))
 }
 
 fn build_range(stream: TaskStream, min_ordinal: u64) -> RangeInclusive<UpdateKey> {

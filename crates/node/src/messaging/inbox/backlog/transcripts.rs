@@ -177,6 +177,7 @@ impl Backlog {
             }
             transcript.save(store);
             services.tasks.notify_readers(stream.key());
+            self.schedule_suspended_task(stream);
         }
         if is_refused || services.tasks.get_open_role(stream.key()).is_none() {
             self.held_updates.scheduled.insert(stream);
@@ -219,12 +220,19 @@ impl Backlog {
         }
     }
 
+    pub(super) fn schedule_suspended_task(&mut self, stream: TaskStream) {
+        if self.task_routes.get_suspended_request(stream).is_some() {
+            self.held_updates.scheduled.insert(stream);
+        }
+    }
+
     pub fn settle_transcripts(&mut self, services: &mut Services) {
         while let Some(stream) = self.held_updates.scheduled.pop_first() {
             if !services.is_attached(stream.agent) {
                 services.identity.prioritize_attach(stream.agent);
                 continue;
             }
+            self.resume_request(services, stream);
             let task = services.tasks.get_task(services.store(), stream.key());
             let task = task.filter(|task| TaskStream::new(stream.key(), task.peer) == stream);
             let is_complete = self.settle_read_entries(services, stream, task.as_ref())

@@ -123,7 +123,9 @@ impl Dispatcher {
         if let Some(reason) = backlog.find_failure_reason(services, key, &message) {
             return backlog.fail_message(services, key, message, reason);
         }
-        if backlog.await_file(services, key, &mut message) {
+        if backlog.await_file(services, key, &mut message)
+            || backlog.hold_postponed_message(services, key, &mut message)
+        {
             return;
         }
         let is_valid = match check_sender(services, key, &message) {

@@ -259,8 +259,9 @@ impl Consumers {
     pub fn add_claim(&mut self, name: &Name, lease: Lease, key: InboxKey, message: &InboxMessage) {
         let claim = Claim { key, may_be_ahead: message.may_be_claimed_ahead(), since: None };
         let position = message.position.unwrap_or_default();
-        let is_exclusive =
-            lease.redeliver && message.failed_attempt_count > 0 && message.is_last_attempt(lease);
+        let is_exclusive = lease.redeliver
+            && message.count_failed_attempts() > 0
+            && message.is_last_attempt(lease);
         let consumer = self.consumers.entry(name.clone()).or_default();
         consumer.lease = lease;
         consumer.claims.insert(position, claim);

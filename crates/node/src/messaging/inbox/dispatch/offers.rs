@@ -26,7 +26,7 @@ use crate::messaging::inbox::tables::{
 use crate::messaging::inbox::task_effects::{belongs_to_other_task, is_obsolete};
 use crate::messaging::outbox::is_id_reused_after;
 use crate::messaging::services::Services;
-use crate::messaging::tasks::{has_offered_answer, record_offered_answer};
+use crate::messaging::tasks::{get_checkpoint, has_offered_answer, record_offered_answer};
 
 /// The offers that a response omits, which the consumer's later ones must not overtake.
 #[derive(Default)]
@@ -190,6 +190,7 @@ impl Dispatcher {
                     record_offered_answer(services.store_mut(), (key.agent, task.id));
                 }
                 byte_count += received.payload.bytes.len() + received.headers.size_bytes();
+                byte_count += received.checkpoint.as_ref().map_or(0, |state| state.bytes.len());
                 free_slots.take_slot(key.agent);
                 consumer.claims.entry(*position).and_modify(|claim| claim.since = Some(now));
                 backlog.streams.remove_unseen_claim(key, &message);
@@ -342,12 +343,14 @@ pub fn build_received_message(
             .filter(|task| task.role == TaskRole::Requester)
             .and_then(|_| copy.task?.attempt()),
         index: None,
-        redelivered: message.failed_attempt_count > 0,
-        attempt: message.failed_attempt_count.saturating_add(1),
-        restart_count: message.count_restarts(services.store(), key.agent),
+        redelivered: message.count_failed_attempts() > 0,
+        attempt: message.count_failed_attempts() + 1,
+        restart_count: message.count_restarts(services.store(), key),
+        checkpoint: (message.get_opened_task(key).filter(|_| message.failed_attempt_count > 0))
+            .and_then(|task| get_checkpoint(services.store(), task.key())),
         has_earlier_answer: message.task_context.is_some_and(|task| {
             !message.is_task_update()
-                && message.failed_attempt_count > 0
+                && message.count_failed_attempts() > 0
                 && has_offered_answer(services.store(), (key.agent, task.id))
         }),
     })

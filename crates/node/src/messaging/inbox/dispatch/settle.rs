@@ -17,7 +17,9 @@ use zoweave_runtime::scheduling::{Backoff, Waiters};
 use crate::identity::Agent;
 use crate::messaging::inbox::backlog::Backlog;
 use crate::messaging::inbox::receipts::queue_outcome;
-use crate::messaging::inbox::tables::{FINISHED, InboxKey, InboxMessage, State, TaskStream};
+use crate::messaging::inbox::tables::{
+    FINISHED, InboxKey, InboxMessage, SUSPENSION_FLAG, State, TaskStream,
+};
 use crate::messaging::inbox::task_results::record_lost_update;
 use crate::messaging::services::Services;
 use crate::messaging::tasks::{get_lost_updates, has_refused_failure, record_attempt};
@@ -237,7 +239,7 @@ impl Settlements {
         };
         if !matches!(&message.state, State::Claimed { consumer, .. } if consumer == name)
             || restart_count
-                .is_some_and(|count| count < message.count_restarts(services.store(), key.agent))
+                .is_some_and(|count| count < message.count_restarts(services.store(), key))
         {
             return SettleStatus::NotClaimed;
         }
@@ -253,7 +255,22 @@ impl Settlements {
         let is_input = (message.task_context)
             .is_some_and(|task| task.role == TaskRole::Worker && task.state.is_none());
         let requester_task = message.task_context.filter(|task| task.role == TaskRole::Requester);
+        let has_ended = (message.get_opened_task(key))
+            .map(|task| services.tasks.get_open_role(task.key()).is_none());
         match settlement {
+            Settlement::Suspend | Settlement::Retry { .. } if has_ended == Some(true) => {
+                backlog.acknowledge_message(services, key, message)
+            }
+            Settlement::Suspend if has_ended.is_some() => {
+                message.failed_attempt_count |= SUSPENSION_FLAG;
+                backlog.postpone_message(services, key, message, None)
+            }
+            Settlement::Retry { delay_ms } => {
+                if let Some(message) = fail_attempt(backlog, services, key, message) {
+                    let delay = Duration::from_millis(delay_ms);
+                    backlog.postpone_message(services, key, message, Some(delay))
+                }
+            }
             Settlement::Acknowledge | Settlement::Evict if has_failed => {
                 backlog.move_to_dead_letters(services, key, message, FailureReason::Rejected)
             }
@@ -268,7 +285,7 @@ impl Settlements {
             Settlement::Skip if is_input => {
                 backlog.fail_message(services, key, message, FailureReason::Skipped)
             }
-            Settlement::Reject | Settlement::Skip => {
+            Settlement::Reject | Settlement::Skip | Settlement::Suspend => {
                 backlog.move_to_dead_letters(services, key, message, FailureReason::Rejected)
             }
         }
@@ -301,40 +318,47 @@ pub(super) fn remove_if_dead(backlog: &mut Backlog, services: &mut Services, nam
 }
 
 fn end_expired_claim(backlog: &mut Backlog, services: &mut Services, key: InboxKey) {
-    let Some(mut message) = backlog.get_unfinished(services.store(), key) else { return };
-    let State::Claimed { lease, consumer } = message.state.clone() else { return };
-    // The next attempt would run without that input.
-    let has_evicted_input = message.task_context.is_some_and(|task| {
-        !message.is_task_update()
-            && get_lost_updates(services.store(), (key.agent, task.id)).evicted_count > 0
-    });
-    if !lease.redeliver || has_evicted_input {
+    let Some(message) = backlog.get_unfinished(services.store(), key) else { return };
+    let State::Claimed { lease, .. } = message.state else { return };
+    if !lease.redeliver {
         return backlog.move_to_dead_letters(services, key, message, FailureReason::OutcomeUnknown);
-    }
-    if message.is_last_attempt(lease) {
-        return backlog.move_to_dead_letters(
-            services,
-            key,
-            message,
-            FailureReason::TooManyAttempts,
-        );
     }
     // Most consumers die for other reasons than the message, so the first redelivery is immediate.
     let [min_delay, max_delay] =
         [lease.redeliver_delay_ms, MAX_REDELIVER_DELAY_MS].map(Duration::from_millis);
-    let backoff = message.failed_attempt_count.checked_sub(1).map(Backoff::from_failure_count);
+    let backoff = message.count_failed_attempts().checked_sub(1).map(Backoff::from_failure_count);
     let delay = backoff.map(|backoff| backoff.compute_delay(min_delay..=max_delay));
-    message.failed_attempt_count += 1;
-    if let Some(task) = message.task_context.filter(|_| !message.is_task_update()) {
-        record_attempt(
-            services.store_mut(),
-            (key.agent, task.id),
-            message.failed_attempt_count,
-            &consumer,
-        );
+    if let Some(mut message) = fail_attempt(backlog, services, key, message) {
+        let deadline = services.now().monotonic + delay.unwrap_or_default();
+        backlog.delay_message(services, key, &mut message, deadline);
     }
-    let deadline = services.now().monotonic + delay.unwrap_or_default();
-    backlog.delay_message(services, key, &mut message, deadline);
+}
+
+/// Returns the claimed `message` if it gets a further attempt, and otherwise makes it a dead letter.
+fn fail_attempt(
+    backlog: &mut Backlog,
+    services: &mut Services,
+    key: InboxKey,
+    mut message: InboxMessage,
+) -> Option<InboxMessage> {
+    let State::Claimed { lease, consumer } = message.state.clone() else { return None };
+    let task = message.get_opened_task(key).map(TaskStream::key);
+    // The next attempt would run without that input.
+    let has_evicted_input =
+        task.is_some_and(|task| get_lost_updates(services.store(), task).evicted_count > 0);
+    if has_evicted_input || message.is_last_attempt(lease) {
+        let reason = match has_evicted_input {
+            true => FailureReason::OutcomeUnknown,
+            false => FailureReason::TooManyAttempts,
+        };
+        backlog.move_to_dead_letters(services, key, message, reason);
+        return None;
+    }
+    message.failed_attempt_count += 1;
+    if let Some(task) = task {
+        record_attempt(services.store_mut(), task, message.count_failed_attempts(), &consumer);
+    }
+    Some(message)
 }
 
 /// A call is repeated after a crash of the node, which may have lost the receipt too.
