@@ -54,6 +54,16 @@ def test_orchestrator_survives_a_restore_of_a_worker(
     assert remaining_output.endswith("9592 primes below 100000\n")
 
 
+def test_agent_framework_streams_to_another_hub(alice_node: Node, bob_node: Node) -> None:
+    program = (sys.executable, EXAMPLES / "streaming_agent.py")
+    with run_example(bob_node, *program) as server:
+        address = server.readline().strip()
+        with run_example(alice_node, *program, address, "one two three") as output:
+            text, result = output.read().splitlines()
+    assert text == "I have counted your prompt, and it has 3 words. "
+    assert result.startswith("completed")
+
+
 def test_curl_client_reaches_a_javascript_service(
     alice_node: Node, bob_node: Node, tmp_path: Path
 ) -> None:
