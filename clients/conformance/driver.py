@@ -18,6 +18,18 @@ DRIVER_COMMANDS = {
     ],
     "typescript": ["node", f"{REPOSITORY}/clients/typescript/conformance/dist/driver.js"],
 }
+# The same drivers with a tracer provider. They print a record for each span.
+TRACING_DRIVER_COMMANDS = {
+    **{
+        f"{name}_tracing": [
+            sys.executable,
+            f"{REPOSITORY}/clients/conformance/drivers/python_tracing.py",
+            DRIVER_COMMANDS[name][1],
+        ]
+        for name in ("python_async", "python_blocking")
+    },
+    "typescript_tracing": ["node", f"{REPOSITORY}/clients/typescript/conformance/dist/tracing.js"],
+}
 PYTHON_PATH = {"PYTHONPATH": f"{REPOSITORY}/clients/python/src"}
 
 
@@ -64,7 +76,9 @@ class RecordingProcess:
 
 class Driver(RecordingProcess):
     def __init__(self, language: str, agent: str, environment: dict[str, str]) -> None:
-        super().__init__([*DRIVER_COMMANDS[language], agent], environment)
+        super().__init__(
+            [*(DRIVER_COMMANDS | TRACING_DRIVER_COMMANDS)[language], agent], environment
+        )
         self._taken_result_count = 0
 
     def start_command(self, command: str, **fields: object) -> None:

@@ -1,6 +1,7 @@
 /** An agent's path to its node's outbox, which its calls, tasks and servers share. */
 
 import { Batcher } from "./batcher.js";
+import { traceSend } from "./tracing.js";
 import { Tracker } from "./tracker.js";
 import type { TranscriptReader } from "./transcripts.js";
 import type { Transport } from "./transport.js";
@@ -49,7 +50,9 @@ export class Sender {
       reply_to_expires_at: options.replyToExpiresAt,
     };
     const submission = { request, wrapRequest: wrapMessage, target: formatTarget(to, options) };
-    const outcome = (await this.#batcher.submitItem(submission, options, signal)) as OutcomeJson;
+    const outcome = (await traceSend(this.agent, to, options.headers, (headers) =>
+      this.#batcher.submitItem(submission, { ...options, headers }, signal),
+    )) as OutcomeJson;
     if (options.idempotencyKey) this.tracker.recordKeyedSend(outcome);
     else this.tracker.recordUnkeyedSend(outcome.id);
     return outcome.id;
@@ -89,7 +92,9 @@ export class Sender {
     };
     const wrapRequest = (encoded: string) => `{"task":${encoded}}`;
     const submission = { request, wrapRequest, target: formatTarget(to, options) };
-    const { task } = (await this.#batcher.submitItem(submission, options)) as TaskChangeJson;
+    const { task } = (await traceSend(this.agent, to, options.headers, (headers) =>
+      this.#batcher.submitItem(submission, { ...options, headers }),
+    )) as TaskChangeJson;
     return task;
   }
 

@@ -4,6 +4,7 @@ import type { Consumer, ConsumerOptions, Settlement } from "./consumer.js";
 import { ApiError, RetryLaterError, unwrapError, ZoweaveError } from "./errors.js";
 import type { Sender } from "./sender.js";
 import { Task } from "./task.js";
+import { traceHandler } from "./tracing.js";
 import type { Message } from "./types.js";
 
 /** What has no handler is rejected. No exception's text is sent to the peer. */
@@ -112,7 +113,7 @@ export class Server {
     const { onMessage, onError = console.error } = this.#options;
     let settlement: Settlement = "reject";
     try {
-      const reply = await onMessage?.(message);
+      const reply = await traceHandler(message, () => onMessage?.(message));
       if (reply !== undefined && message.replyQueue) {
         await this.#getSender(message.agent)
           .submitReply(message, reply)
@@ -137,7 +138,7 @@ export class Server {
     const { onTask, onError = console.error } = this.#options;
     let settlement: Settlement = "reject";
     try {
-      const result = onTask ? await onTask(request, task) : "";
+      const result = onTask ? await traceHandler(request, () => onTask(request, task)) : "";
       if (task.isSuspended) settlement = "suspend";
       else if (!task.isFinished) await task.sendUpdate(result, onTask ? "completed" : "rejected");
     } catch (error) {

@@ -142,7 +142,9 @@ class LoopThread:
     def start_handler(
         self, handler: Callable[..., object], *arguments: object
     ) -> asyncio.Future[object]:
-        return self._loop.run_in_executor(self.handler_pool, _call_handler, handler, arguments)
+        return self._loop.run_in_executor(
+            self.handler_pool, copy_context().run, _call_handler, handler, arguments
+        )
 
     def stop(self) -> None:
         if self._thread.is_alive():

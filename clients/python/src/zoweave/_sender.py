@@ -4,6 +4,7 @@ import asyncio
 from urllib.parse import quote
 
 from ._batcher import Batcher
+from ._tracing import trace_send
 from ._tracker import Tracker
 from ._transcripts import TranscriptReader
 from ._transport import Transport
@@ -42,9 +43,7 @@ class Sender:
             "reply_to": options.get("reply_to"),
             "reply_to_expires_at": options.get("reply_to_expires_at"),
         }
-        outcome = await self._batcher.submit_item(
-            b'{"message":%b}', _format_target(to, options), request, options
-        )
+        outcome = await self._submit_in_span(b'{"message":%b}', to, request, options)
         message_id: str = outcome["id"]
         if "idempotency_key" in options:
             self.tracker.record_keyed_send(outcome)
@@ -78,9 +77,7 @@ class Sender:
             "use_transcript": True,
             "parent": options.get("parent"),
         }
-        change = await self._batcher.submit_item(
-            b'{"task":%b}', _format_target(to, options), request, options
-        )
+        change = await self._submit_in_span(b'{"task":%b}', to, request, options)
         return dict(change["task"])
 
     async def submit_task_update(
@@ -98,6 +95,15 @@ class Sender:
         flushes = (writer.flush_now() for writer in self.active_writers)
         await asyncio.gather(*flushes, return_exceptions=True)
         await self._batcher.wait_until_empty()
+
+    async def _submit_in_span(
+        self, template: bytes, to: str, request: JsonObject, options: SubmitOptions
+    ) -> JsonObject:
+        with trace_send(self.agent, to, options.get("headers") or {}) as headers:
+            target = _format_target(to, options)
+            return await self._batcher.submit_item(
+                template, target, request, {**options, "headers": headers}
+            )
 
 
 def _format_target(to: str, options: SubmitOptions) -> str:

@@ -11,6 +11,7 @@ from ._consumer import Consumer, Settlement
 from ._errors import ApiError, RetryLaterError, UnconfirmedError, ZoweaveError
 from ._sender import Sender
 from ._task import AsyncTask, WorkerTask
+from ._tracing import trace_handler
 from ._transport import logger
 from ._types import Message
 
@@ -132,7 +133,8 @@ class AsyncServer:
         settlement: Settlement = "reject"
         try:
             if self._on_message:
-                reply = await self._on_message(message)
+                with trace_handler(message):
+                    reply = await self._on_message(message)
                 if reply is not None and message.reply_queue:
                     await self._submit_reply(message, reply)
                 settlement = "acknowledge"
@@ -155,7 +157,8 @@ class AsyncServer:
     async def _run_task_handler(self, request: Message, task: WorkerTask) -> None:
         code = None
         try:
-            result = await self._on_task(request, task) if self._on_task else ""
+            with trace_handler(request):
+                result = await self._on_task(request, task) if self._on_task else ""
             if task._is_suspended:
                 task._settlement = "suspend"
             elif not task.is_finished:
