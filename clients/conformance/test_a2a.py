@@ -307,7 +307,7 @@ async def test_refused_requests_do_not_reach_the_agent(
     for content, expected_code in [("{", -32700), ("[]", -32600), ("[" * 100_000, -32700)]:
         response = await http_client.post(url, content=content)
         assert response.json()["error"]["code"] == expected_code
-    assert (await http_client.post(url, content=" " * ((16 << 20) + 1))).status_code == 413
+    assert (await http_client.post(url, content=" " * ((256 << 20) + 1))).status_code == 413
 
     expected = [{"message_id": "allowed", "sender": gateway.alice_address}]
     assert gateway.agent.wait_for_records("executed", 1) == expected
@@ -377,10 +377,6 @@ async def test_abandoned_calls_end_and_a_cancellation_needs_no_slot(
     last_update = (await collect_events(stream))[-1].status_update
     assert last_update.status.state == TaskState.TASK_STATE_CANCELED
     assert gateway.agent.wait_for_records("canceled", 1) == [last_update.task_id]
-
-
-async def test_oversized_response_fails_with_its_reason(client: Client) -> None:
-    assert_failure((await send_message(client, build_request("1", "oversized"))).task, "too_large")
 
 
 async def test_client_streams_through_nginx_with_tls(

@@ -36,6 +36,10 @@ class ScriptedExecutor(AgentExecutor):
         text = context.get_user_input()
         if text.startswith("echo"):
             return await event_queue.enqueue_event(new_text_message(text))
+        if text == "return files":
+            reply = new_text_message("")
+            reply.parts[0].CopyFrom(context.message.parts[1])
+            return await event_queue.enqueue_event(reply)
         if text == "oversized":
             return await event_queue.enqueue_event(new_text_message("x" * (16 << 20)))
         if not context.current_task:

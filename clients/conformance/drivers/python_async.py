@@ -48,6 +48,13 @@ async def run_command(
             return list(
                 map(records.describe_send, await asyncio.gather(*sends, return_exceptions=True))
             )
+        case "send_file":
+            options = records.build_send_options({"ttl_ms": 600_000} | command)
+            await agent.send_file(command["to"], command["path"], **options)
+            return "delivered"
+        case "request_file":
+            reply = await agent.request(command["to"], await agent.upload_file(command["path"]))
+            await reply.save_to(command["output_path"])
         case "wait_for_outcome":
             await agent.wait_for_outcome(command["id"])
         case "wait_for_result":
@@ -135,6 +142,10 @@ async def measure_lane(agent: zoweave.AsyncAgent, command: dict[str, Any]) -> li
 
 
 async def handle_message(message: zoweave.Message) -> object:
+    if isinstance(message.payload, zoweave.File):
+        await message.save_to(records.build_output_path(message))
+        records.record_saved_file(message)
+        return message.payload
     records.record_handler_run(message)
     if message.payload == "block":
         await resumed.wait()

@@ -45,6 +45,13 @@ def run_command(client: zoweave.Client, agent: zoweave.Agent, command: dict[str,
             options = records.build_send_options(command)
             sends = [agent.start_send(command["to"], payload, **options) for payload in payloads]
             return [records.describe_send(send.exception()) for send in sends]
+        case "send_file":
+            options = records.build_send_options({"ttl_ms": 600_000} | command)
+            agent.send_file(command["to"], command["path"], **options)
+            return "delivered"
+        case "request_file":
+            reply = agent.request(command["to"], agent.upload_file(command["path"]))
+            reply.save_to(command["output_path"])
         case "wait_for_outcome":
             agent.wait_for_outcome(command["id"])
         case "wait_for_result":
@@ -134,6 +141,10 @@ def measure_sends(agent: zoweave.Agent, command: dict[str, Any]) -> list[float]:
 
 
 def handle_message(message: zoweave.Message) -> object:
+    if isinstance(message.payload, zoweave.File):
+        message.save_to(records.build_output_path(message))
+        records.record_saved_file(message)
+        return message.payload
     records.record_handler_run(message)
     if message.payload == "block":
         resumed.wait()

@@ -2,8 +2,10 @@
 
 import base64
 import json
+import os
 import threading
 import time
+from pathlib import Path
 from typing import Any
 
 import zoweave
@@ -50,11 +52,21 @@ def describe_error(error: BaseException) -> dict[str, object]:
         return {"reason": error.reason, "may_have_been_processed": error.may_have_been_processed}
     if isinstance(error, zoweave.UnconfirmedError):
         return {"may_have_been_applied": error.may_have_been_applied}
+    if isinstance(error, OSError) and error.filename:
+        return {"error": str(error)}
     return {"code": error.code} if isinstance(error, zoweave.ApiError) else {"error": repr(error)}
 
 
 def describe_send(result: object) -> object:
     return describe_error(result) if isinstance(result, BaseException) else "delivered"
+
+
+def build_output_path(message: zoweave.Message) -> Path:
+    return Path(os.environ["OUTPUT_DIRECTORY"], message.id)
+
+
+def record_saved_file(message: zoweave.Message) -> None:
+    print_record("saved", {"name": message.payload.name, "path": build_output_path(message)})
 
 
 def record_start(message: zoweave.Message) -> None:

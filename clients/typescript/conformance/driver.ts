@@ -9,6 +9,7 @@ import {
   Client,
   DeliveryError,
   ExactNumber,
+  FileInfo,
   type Message,
   RetryLaterError,
   type Task,
@@ -32,6 +33,8 @@ type Command =
   | { command: "resume" }
   | { command: "send"; to: string; payloads: Payload[]; key: string | null; ttl_ms: number }
   | { command: "request"; to: string; payloads: Payload[]; key?: string; ttl_ms?: number }
+  | { command: "send_file"; to: string; path: string; key?: string }
+  | { command: "request_file"; to: string; path: string; output_path: string }
   | { command: "wait_for_outcome"; id: string }
   | { command: "wait_for_result"; to: string; text: string }
   | {
@@ -86,6 +89,13 @@ async function runCommand(command: Command): Promise<unknown> {
         agent.send(command.to, decodePayload(payload), options),
       );
       return Promise.all(sends.map((send) => send.then(() => "delivered", describeError)));
+    }
+    case "send_file":
+      await agent.sendFile(command.to, command.path, { idempotencyKey: command.key });
+      return "delivered";
+    case "request_file": {
+      const reply = await agent.request(command.to, await agent.uploadFile(command.path));
+      return reply.saveTo(command.output_path);
     }
     case "wait_for_outcome":
       return agent.waitForOutcome(command.id);
@@ -193,6 +203,12 @@ function recordStart({ payload: text, headers, attempt }: Message): void {
 async function handleMessage(message: Message): Promise<unknown> {
   recordStart(message);
   const { payload } = message;
+  if (payload instanceof FileInfo) {
+    const path = `${process.env.OUTPUT_DIRECTORY}/${message.id}`;
+    await message.saveTo(path);
+    printRecord("saved", { name: payload.name, path });
+    return payload;
+  }
   if (!(typeof payload === "string" && payload.startsWith("x")))
     printRecord("handled", encodePayload(message));
   if (payload === "stall") Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 5000);

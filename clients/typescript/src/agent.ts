@@ -2,6 +2,7 @@
 
 import { Consumer, type ConsumerOptions } from "./consumer.js";
 import { ApiError, ReplyTimeoutError, throwAsSubmitted } from "./errors.js";
+import { submitFile, uploadFile } from "./files.js";
 import type { LeaseKeeper } from "./lease.js";
 import { generateName } from "./names.js";
 import { ReplyQueue, type ReplyRoute } from "./replies.js";
@@ -15,6 +16,7 @@ import {
   decodeDeadLetter,
   decodePendingMessage,
   decodeQueue,
+  type FileInfo,
   type Message,
   type OutcomeJson,
   type PendingMessage,
@@ -22,6 +24,7 @@ import {
   type QueueInfo,
   type QueueJson,
   type ResumeOptions,
+  type SendFileOptions,
   type SendOptions,
   type TaskOptions,
 } from "./types.js";
@@ -63,6 +66,23 @@ export class Agent {
   /** Returns the message's id once it is durable in the node's outbox. */
   submit(to: string, payload: unknown, options: SendOptions = {}): Promise<string> {
     return this.#sender.submitMessage(to, payload, options);
+  }
+
+  /** As `send`, for a file of any size. A repeated call continues an interrupted upload. */
+  async sendFile(to: string, path: string, options: SendFileOptions = {}): Promise<string> {
+    const messageId = await this.submitFile(to, path, options);
+    await this.waitForOutcome(messageId).catch(throwAsSubmitted);
+    return messageId;
+  }
+
+  /** Returns the message's id once the node has the message and the whole file. */
+  submitFile(to: string, path: string, options: SendFileOptions = {}): Promise<string> {
+    return submitFile(this.#sender.transport, this.name, path, options, this.submit.bind(this, to));
+  }
+
+  /** Returns a payload for any message, reply or task. The node keeps the file for an hour. */
+  uploadFile(path: string, { name }: { name?: string } = {}): Promise<FileInfo> {
+    return uploadFile(this.#sender.transport, this.name, path, name);
   }
 
   /** Waits until a submitted message is delivered. Throws `DeliveryError` if it fails. */
@@ -149,7 +169,7 @@ export class Agent {
   /** Returns up to `limit` of this agent's dead letters, with their payloads. */
   async listDeadLetters(limit = 1000): Promise<DeadLetter[]> {
     const items = await this.#readPages<DeadLetterJson>("/v1/inbox/dead-letters", limit);
-    return items.map(decodeDeadLetter);
+    return items.map((item) => decodeDeadLetter(item, this.#sender.savePayload));
   }
 
   async #readPages<Item>(path: string, limit: number): Promise<Item[]> {

@@ -9,6 +9,7 @@
 
 import { RetryLaterError, ZoweaveError } from "./errors.js";
 import { generateName } from "./names.js";
+import { createPayloadSaver } from "./files.js";
 import type { LeaseKeeper } from "./lease.js";
 import { Backoff, MAX_BATCH_ITEMS, POLL_WAIT_MS, type Transport } from "./transport.js";
 import { decodeMessage, type Message, type MessageJson } from "./types.js";
@@ -183,7 +184,7 @@ export class Consumer {
       const key = formatKey(offer);
       if (!this.#seenKeys.has(key)) {
         this.#seenKeys.add(key);
-        messages.push(decodeMessage(offer));
+        messages.push(decodeMessage(offer, createPayloadSaver(this.transport)));
       } else {
         this.#reofferedKeys.add(key);
       }

@@ -17,7 +17,9 @@ const UPGRADE_INTERVAL_MS = 5000;
 export interface Request {
   method: string;
   path: string;
-  body?: string;
+  body?: string | Uint8Array;
+  /** A successful response then has `bytes` in place of `content`. */
+  isDownload?: boolean;
   signal?: AbortSignal;
 }
 
@@ -26,6 +28,7 @@ export interface Response {
   retryAfter?: string;
   term?: Term;
   content: string;
+  bytes?: Uint8Array;
 }
 
 /** `code` is one of those with status 503. */
@@ -117,7 +120,11 @@ export class ConnectionPool {
 
   async #exchangeRequest(request: Request): Promise<Response> {
     const { method, path, body, signal } = request;
-    const stream = method === "POST" && body && canStreamCall(path, body) && this.#prepareStream();
+    const stream =
+      method === "POST" &&
+      typeof body === "string" &&
+      canStreamCall(path, body) &&
+      this.#prepareStream();
     if (!stream) return this.#fetchOverHttp(request);
     try {
       return { term: this.#streamTerm, ...(await stream.fetchResponse(path, body, signal)) };
@@ -126,7 +133,7 @@ export class ConnectionPool {
     }
   }
 
-  #fetchOverHttp({ method, path, body, signal }: Request) {
+  #fetchOverHttp({ method, path, body, isDownload, signal }: Request) {
     return new Promise<Response>((resolve, reject) => {
       const chunks: Buffer[] = [];
       const response: Response = { status: 0, content: "" };
@@ -150,7 +157,9 @@ export class ConnectionPool {
         onResponseData: (_, chunk) => chunks.push(chunk),
         onResponseEnd() {
           signal?.removeEventListener("abort", abortRequest);
-          response.content = Buffer.concat(chunks).toString();
+          const bytes = Buffer.concat(chunks);
+          if (isDownload && response.status === 200) response.bytes = bytes;
+          else response.content = bytes.toString();
           resolve(response);
         },
         onResponseError: (_, error) => {

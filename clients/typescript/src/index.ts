@@ -18,6 +18,7 @@ export type { EventFilter, NodeEvent } from "./events.js";
 export { ExactNumber } from "./json.js";
 export type { ServeOptions, Server } from "./server.js";
 export type { Task } from "./task.js";
+export { FileInfo } from "./types.js";
 export type {
   DeadLetter,
   Message,
@@ -25,6 +26,8 @@ export type {
   PendingMessage,
   QueueInfo,
   ResumeOptions,
+  SaveOptions,
+  SendFileOptions,
   SendOptions,
   TaskContext,
   TaskOptions,

@@ -1,6 +1,7 @@
 /** An agent's path to its node's outbox, which its calls, tasks and servers share. */
 
 import { Batcher } from "./batcher.js";
+import { createPayloadSaver } from "./files.js";
 import { traceSend } from "./tracing.js";
 import { Tracker } from "./tracker.js";
 import type { TranscriptReader } from "./transcripts.js";
@@ -10,6 +11,7 @@ import {
   encodePayload,
   type Message,
   type OutcomeJson,
+  type PayloadSaver,
   type SendOptions,
   type SubmitOptions,
   type TaskChangeJson,
@@ -21,6 +23,7 @@ import type { ChunkWriter } from "./writer.js";
 /** Each submit method resolves once the node has stored the item durably. */
 export class Sender {
   readonly tracker: Tracker;
+  readonly savePayload: PayloadSaver;
   readonly activeWriters = new Set<ChunkWriter>();
   readonly #batcher: Batcher;
 
@@ -30,6 +33,7 @@ export class Sender {
     readonly agent: string,
   ) {
     this.tracker = new Tracker(transport, agent);
+    this.savePayload = createPayloadSaver(transport);
     this.#batcher = new Batcher(transport, agent);
   }
 

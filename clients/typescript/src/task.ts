@@ -75,7 +75,8 @@ export class Task {
     const task = new Task(sender, details.id, details.request_send_id);
     task.#nextIndex = index;
     const kept = details.result ?? details.question;
-    if (kept && (kept.index ?? 0) < index) task.#unread.push(decodeMessage(kept));
+    if (kept && (kept.index ?? 0) < index)
+      task.#unread.push(decodeMessage(kept, sender.savePayload));
     task.#schedulePrefetch(details.deadline);
     return task;
   }
@@ -268,7 +269,9 @@ export class Task {
       this.#unread.push(new ApiError("not_found", cause));
     }
     if (page.is_restart) this.#unread.push(new TaskRestartedError(this.id));
-    this.#unread.push(...page.entries.map(decodeMessage));
+    this.#unread.push(
+      ...page.entries.map((entry) => decodeMessage(entry, this.#sender.savePayload)),
+    );
     [this.#nextIndex, this.#end] = [page.next_index, page.end];
   }
 

@@ -3,6 +3,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { ApiError, NodeConnectionError, ZoweaveError } from "./errors.js";
+import type { Response } from "./http.js";
 import { decodeJson, encodeJson } from "./json.js";
 import { ReplicaSet } from "./replicas.js";
 import type { ErrorJson } from "./types.js";
@@ -56,12 +57,18 @@ export class Transport {
     signal?: AbortSignal,
   ): Promise<T> {
     signal?.throwIfAborted();
-    const text = typeof body === "object" ? encodeJson(body) : body;
-    const {
-      status,
-      retryAfter = "",
-      content,
-    } = await this.#replicas.fetchResponse({ method, path, body: text, signal });
+    const data =
+      typeof body === "object" && !(body instanceof Uint8Array) ? encodeJson(body) : body;
+    const response = await this.#replicas.fetchResponse({ method, path, body: data, signal });
+    return this.#parseResponse(response);
+  }
+
+  async fetchBytes(path: string): Promise<Uint8Array> {
+    const response = await this.#replicas.fetchResponse({ method: "GET", path, isDownload: true });
+    return response.bytes ?? this.#parseResponse(response);
+  }
+
+  #parseResponse<T>({ status, retryAfter = "", content }: Response): T {
     let refusal;
     try {
       if (status < 300) return decodeJson(content) as T;

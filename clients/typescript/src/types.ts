@@ -31,6 +31,29 @@ export interface SendOptions extends SubmitOptions {
   replyToExpiresAt?: number;
 }
 
+export interface SendFileOptions extends SendOptions {
+  /** The name that the recipient sees. By default, the last component of the path. */
+  name?: string;
+}
+
+export interface SaveOptions {
+  /** Replaces a file with other content. */
+  overwrite?: boolean;
+}
+
+/** A payload whose content the node has. The agent can send it on without an upload. */
+export class FileInfo {
+  constructor(
+    /** The sender's choice. It is no path, but can be any file's name. */
+    readonly name: string,
+    readonly sizeBytes: number,
+    readonly sha256: string,
+  ) {}
+}
+
+/** Connects a message to its client. */
+export type PayloadSaver = (message: Message, path: string, options?: SaveOptions) => Promise<void>;
+
 export interface TaskOptions extends SubmitOptions {
   /** The time until the task's deadline. By default, the node's `message_ttl`. */
   timeoutMs?: number;
@@ -97,8 +120,8 @@ export interface Message {
   /** Distinguishes the messages that share `id` because an idempotency key was used again. */
   sendId: string;
   /**
-   * A string for text, a `Uint8Array` for binary data, or a JSON value. A JSON number that a
-   * `number` cannot hold is a `bigint` or an `ExactNumber`.
+   * A string for text, a `Uint8Array` for binary data, a `FileInfo`, or a JSON value. A JSON number
+   * that a `number` cannot hold is a `bigint` or an `ExactNumber`.
    */
   payload: unknown;
   contentType?: string;
@@ -126,12 +149,18 @@ export interface Message {
   restartCount: number;
   /** For a task's redelivered request: an earlier attempt was offered an answer. */
   hasEarlierAnswer: boolean;
+  /**
+   * Saves the payload's file, or any other payload's bytes, durably. `path` appears only once it is
+   * complete. If it has other content, this fails with the code `EEXIST`.
+   */
+  saveTo(path: string, options?: SaveOptions): Promise<void>;
 }
 
 interface PayloadJson {
   text?: string;
   json?: unknown;
   base64?: string;
+  file?: { name: string; size_bytes: number; sha256: string };
   content_type?: string;
 }
 
@@ -243,15 +272,19 @@ export function computeLifetimeMs({ task, expiresAt, acceptedAt }: Message): num
 
 export function encodePayload(payload: unknown, contentType?: string): PayloadJson {
   if (typeof payload === "string") return { text: payload, content_type: contentType };
+  if (payload instanceof FileInfo) {
+    const { name, sizeBytes, sha256 } = payload;
+    return { file: { name, size_bytes: sizeBytes, sha256 }, content_type: contentType };
+  }
   const view = payload instanceof ArrayBuffer ? new Uint8Array(payload) : payload;
   if (!ArrayBuffer.isView(view)) return { json: payload ?? null, content_type: contentType };
   const base64 = Buffer.from(view.buffer, view.byteOffset, view.byteLength).toString("base64");
   return { base64, content_type: contentType };
 }
 
-export function decodeDeadLetter(fields: DeadLetterJson): DeadLetter {
+export function decodeDeadLetter(fields: DeadLetterJson, savePayload: PayloadSaver): DeadLetter {
   return {
-    message: decodeMessage(fields.message),
+    message: decodeMessage(fields.message, savePayload),
     reason: fields.reason,
     failedAt: fields.failed_at,
     unverified: fields.unverified ?? false,
@@ -259,11 +292,14 @@ export function decodeDeadLetter(fields: DeadLetterJson): DeadLetter {
   };
 }
 
-function decodePayload({ base64, text, json }: PayloadJson): unknown {
-  return base64 === undefined ? (text ?? json) : Buffer.from(base64, "base64");
+export function decodeMessage(fields: MessageJson, savePayload: PayloadSaver): Message {
+  const message = decodeMessageFields(fields) as Message;
+  const saveTo = (path: string, options?: SaveOptions) => savePayload(message, path, options);
+  // It is not enumerable, so that `structuredClone` accepts the message.
+  return Object.defineProperty(message, "saveTo", { value: saveTo });
 }
 
-export function decodeMessage(fields: MessageJson): Message {
+function decodeMessageFields(fields: MessageJson): Omit<Message, "saveTo"> {
   const { payload, notice } = fields;
   return {
     agent: fields.agent,
@@ -311,6 +347,11 @@ export function decodeQueue(fields: QueueJson): QueueInfo {
     oldestAgeMs: fields.oldest_age_ms,
     consumerCount: fields.consumer_count,
   };
+}
+
+function decodePayload({ text, json, base64, file }: PayloadJson): unknown {
+  if (file) return new FileInfo(file.name, file.size_bytes, file.sha256);
+  return base64 === undefined ? (text ?? json) : Buffer.from(base64, "base64");
 }
 
 function decodeTip(tip: TipJson): Tip {

@@ -20,11 +20,11 @@ impl From<OsString> for InputPath {
 /// Returns the first `max_bytes` bytes.
 pub fn read_input(path: &Path, max_bytes: u64) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();
-    let result = if path == "-" {
-        std::io::stdin().take(max_bytes).read_to_end(&mut bytes)
-    } else {
-        File::open(path).and_then(|file| file.take(max_bytes).read_to_end(&mut bytes))
-    };
+    let result = open_input(path).and_then(|input| input.take(max_bytes).read_to_end(&mut bytes));
     result.with_context(|| format!("cannot read {}", path.display()))?;
     Ok(bytes)
+}
+
+pub fn open_input(path: &Path) -> std::io::Result<Box<dyn Read + Send>> {
+    Ok(if path == "-" { Box::new(std::io::stdin()) } else { Box::new(File::open(path)?) })
 }

@@ -10,8 +10,8 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::sync::{Mutex, Semaphore};
 use zoweave_client::types::*;
 use zoweave_client::{
-    Agent, Client, ConsumerOptions, Error, HandlerError, Result, ResumeOptions, RetryLater, Server,
-    Task,
+    Agent, Client, ConsumerOptions, Error, HandlerError, LocalFile, Result, ResumeOptions,
+    RetryLater, Server, Task,
 };
 
 static RESUMED: Semaphore = Semaphore::const_new(0);
@@ -39,6 +39,16 @@ enum Command {
         payloads: Vec<Payload>,
         key: Option<String>,
         ttl_ms: Option<u64>,
+    },
+    SendFile {
+        to: Address,
+        path: String,
+        key: Option<String>,
+    },
+    RequestFile {
+        to: Address,
+        path: String,
+        output_path: String,
     },
     WaitForOutcome {
         id: MessageId,
@@ -144,7 +154,8 @@ async fn run_command(agent: &Agent, command: Command) -> Result<Value> {
                 Some(_) => agent.client().build_server(),
                 None => agent.build_server(),
             };
-            let builder = builder.with_options(options);
+            let (builder, client) = (builder.with_options(options), agent.client().clone());
+            let handle_message = move |message| handle_message(client.clone(), message);
             *SERVER.lock().await =
                 Some(builder.on_message(handle_message).on_task(handle_task).start());
         }
@@ -173,6 +184,20 @@ async fn run_command(agent: &Agent, command: Command) -> Result<Value> {
                 replies.push(json!(request.await?.payload));
             }
             return Ok(replies.into());
+        }
+        Command::SendFile { to, path, key: None } => {
+            return agent.send_file(to, path).await.map(|_| json!("delivered"));
+        }
+        Command::SendFile { to, path, key } => {
+            let file = LocalFile::open(path).await?;
+            let request = SendRequest { idempotency_key: key, ..SendRequest::new(to, &file) };
+            agent.wait_for_outcome(agent.submit_file(request, &file).await?).await?;
+            return Ok(json!("delivered"));
+        }
+        Command::RequestFile { to, path, output_path } => {
+            let payload = agent.upload_file(&LocalFile::open(path).await?).await?;
+            let reply = agent.request(SendRequest::new(to, payload)).await?;
+            reply.save_to(agent.client(), output_path).await?;
         }
         Command::WaitForOutcome { id } => agent.wait_for_outcome(id).await?,
         Command::WaitForResult { to, text } => {
@@ -300,7 +325,16 @@ fn record_start(ReceivedMessage { payload, headers, attempt, .. }: &ReceivedMess
     }
 }
 
-async fn handle_message(message: ReceivedMessage) -> Result<Option<Payload>, HandlerError> {
+async fn handle_message(
+    client: Client,
+    message: ReceivedMessage,
+) -> Result<Option<Payload>, HandlerError> {
+    if let Some(file) = message.payload.to_file() {
+        let path = format!("{}/{}", std::env::var("OUTPUT_DIRECTORY")?, message.id);
+        message.save_to(&client, &path).await?;
+        print_record("saved", json!({ "name": file.name, "path": path }));
+        return Ok(Some(message.payload));
+    }
     record_start(&message);
     let text = message.payload.as_text().unwrap_or_default();
     if !text.starts_with('x') {

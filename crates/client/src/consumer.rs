@@ -239,7 +239,7 @@ impl Delivery {
     }
 
     /// Returns the message to its queue. No handler may have seen it.
-    pub(crate) fn release(self) {
+    pub fn release(self) {
         self.guard.settle(Settlement::Release);
     }
 

@@ -45,6 +45,9 @@ pub enum Error {
     InvalidResponse { status: u16, cause: String },
     #[error("{0}")]
     Configuration(String),
+    /// A local file could not be read or written.
+    #[error("{0}")]
+    File(String),
 }
 
 /// A handler returns it as its error, to get its message or task again after a delay of at most seven days.
@@ -111,7 +114,7 @@ impl Error {
             }
             Self::Failed(failure) => failure.may_have_been_processed,
             Self::Proxy { status, .. } => *status >= 500,
-            Self::Connect { .. } | Self::Configuration(_) => false,
+            Self::Connect { .. } | Self::Configuration(_) | Self::File(_) => false,
             _ => true,
         }
     }

@@ -176,11 +176,10 @@ impl Client {
         &self,
         method: Method,
         path: &str,
-        body: Vec<u8>,
+        body: impl Into<Bytes>,
         wait_ms: u64,
     ) -> Result<T> {
-        let (timeout, body) =
-            (RESPONSE_TIMEOUT + Duration::from_millis(wait_ms), Bytes::from(body));
+        let (timeout, body) = (RESPONSE_TIMEOUT + Duration::from_millis(wait_ms), body.into());
         let (method, body) = (&method, &body);
         let call = |index| async move {
             if method == Method::POST
@@ -192,6 +191,19 @@ impl Client {
             apply_timeout(timeout, async { self.read_json(response.await?.1).await }).await
         };
         self.0.replicas.call_active_replica(method == Method::GET, call).await
+    }
+
+    /// Sends a GET request whose response is not JSON.
+    pub(crate) async fn fetch_bytes(&self, path: &str) -> Result<Bytes> {
+        let call = |index| {
+            apply_timeout(RESPONSE_TIMEOUT, async move {
+                let (_, response) =
+                    self.fetch_from_replica(index, &Method::GET, path, Bytes::new()).await?;
+                let body = collect_body(response.into_body()).await;
+                body.map(Bytes::from).map_err(|error| self.convert_error(&error, false))
+            })
+        };
+        self.0.replicas.call_active_replica(true, call).await
     }
 
     /// Returns `None` if the call must use HTTP. Opens a closed stream in the background.

@@ -54,7 +54,9 @@ enum Item {
 impl ChunkWriter {
     /// Returns whether the caller must wait until the chunk is sent.
     pub fn add_chunk(&self, task: &Task, chunk: Payload) -> Result<bool> {
-        if chunk.format == PayloadFormat::Json || chunk.content_type.is_some() {
+        if matches!(chunk.format, PayloadFormat::Json | PayloadFormat::File)
+            || chunk.content_type.is_some()
+        {
             return Err(ApiError::invalid_request(
                 "chunk must be text or bytes, without a content_type",
             )

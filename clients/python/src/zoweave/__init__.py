@@ -19,6 +19,7 @@ from ._server import AsyncServer
 from ._task import AsyncTask
 from ._types import (
     DeadLetter,
+    File,
     Message,
     Notice,
     PendingMessage,
@@ -44,6 +45,7 @@ __all__ = [
     "DeliveryError",
     "Event",
     "EventStream",
+    "File",
     "Message",
     "NodeConnectionError",
     "Notice",

@@ -11,6 +11,7 @@ from urllib.parse import quote
 
 from ._consumer import Consumer
 from ._errors import ApiError, mark_as_submitted
+from ._files import submit_file, upload_file
 from ._lease import LeaseKeeper
 from ._replies import ReplyQueue, ReplyRoute
 from ._sender import Sender
@@ -19,12 +20,14 @@ from ._task import AsyncTask
 from ._transport import MAX_BATCH_ITEMS
 from ._types import (
     DeadLetter,
+    File,
     JsonObject,
     Message,
     PendingMessage,
     QueueInfo,
     SendOptions,
     ServeOptions,
+    StrPath,
     TaskOptions,
 )
 
@@ -60,6 +63,27 @@ class AsyncAgent:
     async def submit(self, to: str, payload: object, **options: Unpack[SendOptions]) -> str:
         """Returns the message's id once it is durable in the node's outbox."""
         return await self._sender.submit_message(to, payload, options)
+
+    async def send_file(
+        self, to: str, path: StrPath, *, name: str | None = None, **options: Unpack[SendOptions]
+    ) -> str:
+        """As send, for a file of any size. A repeated call continues an interrupted upload."""
+        message_id = await self.submit_file(to, path, name=name, **options)
+        with mark_as_submitted():
+            await self.wait_for_outcome(message_id)
+        return message_id
+
+    async def submit_file(
+        self, to: str, path: StrPath, *, name: str | None = None, **options: Unpack[SendOptions]
+    ) -> str:
+        """Returns the message's id once the node has the message and the whole file."""
+        submit_message = partial(self._sender.submit_message, to)
+        transport = self._sender.transport
+        return await submit_file(transport, self.name, path, name, options, submit_message)
+
+    async def upload_file(self, path: StrPath, *, name: str | None = None) -> File:
+        """Returns a payload for any message, reply or task. The node keeps the file for an hour."""
+        return await upload_file(self._sender.transport, self.name, path, name)
 
     async def wait_for_outcome(self, message_id: str) -> None:
         """Waits until a submitted message is delivered. Raises DeliveryError if it fails."""
@@ -141,7 +165,7 @@ class AsyncAgent:
         letters: list[DeadLetter] = []
         async with aclosing(self._read_pages("/v1/inbox/dead-letters")) as items:
             while len(letters) < limit and (item := await anext(items, None)):
-                letters.append(DeadLetter.from_json(item))
+                letters.append(DeadLetter.from_json(item, self._sender.transport.saver))
         return letters
 
     async def _read_pages(self, path: str) -> AsyncGenerator[JsonObject, None]:

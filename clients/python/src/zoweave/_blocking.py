@@ -16,17 +16,21 @@ from ._agent import AsyncAgent
 from ._client import AsyncClient
 from ._errors import ClosedError
 from ._events import Event
+from ._files import save_payload
 from ._loop_thread import LoopThread
 from ._server import AsyncServer
 from ._task import AsyncTask, WorkerTask
 from ._types import (
     DeadLetter,
+    File,
     JsonObject,
     Message,
+    PayloadSaver,
     PendingMessage,
     QueueInfo,
     SendOptions,
     ServeOptions,
+    StrPath,
     TaskOptions,
     TaskState,
 )
@@ -129,6 +133,19 @@ class Agent:
     def submit(self, to: str, payload: object, **options: Unpack[SendOptions]) -> str:
         return self._thread.run_coroutine(self._agent.submit(to, payload, **options))
 
+    def send_file(
+        self, to: str, path: StrPath, *, name: str | None = None, **options: Unpack[SendOptions]
+    ) -> str:
+        return self._thread.run_coroutine(self._agent.send_file(to, path, name=name, **options))
+
+    def submit_file(
+        self, to: str, path: StrPath, *, name: str | None = None, **options: Unpack[SendOptions]
+    ) -> str:
+        return self._thread.run_coroutine(self._agent.submit_file(to, path, name=name, **options))
+
+    def upload_file(self, path: StrPath, *, name: str | None = None) -> File:
+        return self._thread.run_coroutine(self._agent.upload_file(path, name=name))
+
     def wait_for_outcome(self, message_id: str) -> None:
         self._thread.run_coroutine(self._agent.wait_for_outcome(message_id))
 
@@ -180,6 +197,7 @@ class Client:
         except ValueError:
             self._thread.stop()
             raise
+        self._client._transport.saver = PayloadSaver(self._save_payload)
         atexit.register(self._finish_handlers)
 
     def open_agent(self, name: str) -> Agent:
@@ -220,6 +238,9 @@ class Client:
 
     def __exit__(self, error_type: object, *_: object) -> None:
         self.close(cancel_handlers=error_type is not None)
+
+    def _save_payload(self, message: Message, path: StrPath, overwrite: bool) -> None:
+        self._thread.run_coroutine(save_payload(self._client._transport, message, path, overwrite))
 
     def _finish_handlers(self) -> None:
         """The process does not exit in the middle of a handler."""

@@ -4,6 +4,7 @@ import asyncio
 import os
 from collections.abc import Sequence
 from contextlib import AsyncExitStack
+from functools import partial
 from typing import Any, Self, Unpack
 from urllib.parse import quote
 
@@ -11,12 +12,13 @@ from ._agent import AsyncAgent
 from ._consumer import Consumer
 from ._errors import ApiError
 from ._events import EventStream
+from ._files import save_payload
 from ._lease import LeaseKeeper
 from ._sender import Sender
 from ._server import AsyncServer, MessageHandler, TaskHandler, close_servers
 from ._transcripts import TranscriptReader
 from ._transport import Transport
-from ._types import JsonObject, ServeOptions
+from ._types import JsonObject, PayloadSaver, ServeOptions
 
 _DEFAULT_SERVE_OPTIONS: ServeOptions = {"concurrency": 64, "concurrency_per_agent": 1}
 
@@ -32,6 +34,7 @@ class AsyncClient:
         url = url if url is None or isinstance(url, str) else ",".join(url)
         url, token = _get_setting("url", url), _get_setting("token", token)
         self._transport = Transport(url, token)
+        self._transport.saver = PayloadSaver(partial(save_payload, self._transport))
         self._leases = LeaseKeeper(Transport(url, token, uses_stream=False))
         self._agents: dict[str, AsyncAgent] = {}
         self._transcripts = TranscriptReader(self._transport)

@@ -87,7 +87,7 @@ class Consumer:
         self._request["cursor"] = response["cursor"]
         messages = []
         for fields in response["messages"]:
-            key = _build_key(message := Message.from_json(fields))
+            key = _build_key(message := Message.from_json(fields, self._transport.saver))
             if key not in self._seen_keys:
                 self._seen_keys.add(key)
                 messages.append(message)

@@ -73,6 +73,10 @@ class _Connection(asyncio.Protocol):
         except httptools.HttpParserError as error:
             self.connection_lost(ConnectionError(f"invalid HTTP response: {error}"))
 
+    def eof_received(self) -> None:
+        """The transport would first write the rest of a large request, which nobody reads."""
+        self.transport.abort()
+
     def connection_lost(self, error: Exception | None) -> None:
         if self._response and not self._response.done():
             self._response.set_exception(error or ConnectionResetError("the connection was closed"))

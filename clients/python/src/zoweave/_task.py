@@ -85,7 +85,7 @@ class AsyncTask:
         task._next_index = details["read_index"] if index is None else index
         kept = details.get("result") or details.get("question")
         if kept and kept["index"] < task._next_index:
-            task._unread.append(Message.from_json(kept))
+            task._unread.append(Message.from_json(kept, sender.transport.saver))
         task._schedule_prefetch(details["deadline"])
         return task
 
@@ -241,7 +241,8 @@ class AsyncTask:
             self._unread.append(ApiError("not_found", cause))
         if page.get("is_restart"):
             self._unread.append(TaskRestartedError(self.id))
-        self._unread.extend(map(Message.from_json, entries))
+        saver = self._sender.transport.saver
+        self._unread.extend(Message.from_json(entry, saver) for entry in entries)
         self._next_index, self._end = page["next_index"], page.get("end")
 
     def _record_read(self, start: int, end: int) -> None:

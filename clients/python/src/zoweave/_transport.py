@@ -11,7 +11,7 @@ from ._errors import ApiError, ClosedError, NodeConnectionError, ZoweaveError
 from ._http import Response
 from ._json import decode_json, encode_json
 from ._replicas import ReplicaSet
-from ._types import JsonObject
+from ._types import JsonObject, PayloadSaver
 
 POLL_WAIT_MS = 20_000
 MAX_BATCH_ITEMS = 10_000
@@ -52,24 +52,23 @@ class Transport:
         self._replicas = ReplicaSet(url, token, uses_stream=uses_stream)
         self._lookups = asyncio.Semaphore(_MAX_OPEN_LOOKUPS)
         self._is_closed = False
+        self.saver: PayloadSaver | None = None
+        """For the messages that this transport receives."""
 
     async def send_request(
         self, method: str, path: str, body: JsonObject | bytes | None = None
     ) -> Any:
+        data = encode_json(body) if isinstance(body, dict) else body
+        return _parse_response(await self._fetch_response(method, path, data or b""))
+
+    async def fetch_bytes(self, path: str) -> bytes:
+        response = await self._fetch_response("GET", path, b"")
+        return response.body if response.status == 200 else _parse_response(response)
+
+    async def _fetch_response(self, method: str, path: str, body: bytes) -> Response:
         if self._is_closed:
             raise ClosedError
-        data = encode_json(body) if isinstance(body, dict) else body
-        response = await self._replicas.fetch_response(method, path, data or b"")
-        try:
-            result = decode_json(response.body)
-            if response.status < 300:
-                return result
-            refusal = ApiError.from_json(result["error"])
-        except (ValueError, KeyError, TypeError):
-            refusal = None
-        error = _classify_error(response.status, refusal)
-        error.retry_after = _parse_retry_after(response)
-        raise error
+        return await self._replicas.fetch_response(method, path, body)
 
     async def retry_request(self, method: str, path: str, body: JsonObject | None = None) -> Any:
         """Repeats an idempotent request until it succeeds or fails permanently."""
@@ -91,6 +90,19 @@ class Transport:
         self._replicas.close()
         # The event loop closes the sockets in its next iteration.
         await asyncio.sleep(0)
+
+
+def _parse_response(response: Response) -> Any:
+    try:
+        result = decode_json(response.body)
+        if response.status < 300:
+            return result
+        refusal = ApiError.from_json(result["error"])
+    except (ValueError, KeyError, TypeError):
+        refusal = None
+    error = _classify_error(response.status, refusal)
+    error.retry_after = _parse_retry_after(response)
+    raise error
 
 
 def _classify_error(status: int, refusal: ApiError | None) -> ZoweaveError:

@@ -1,11 +1,13 @@
 """Received messages, call options, and the JSON form of payloads."""
 
 import base64
-from collections.abc import Mapping
-from dataclasses import dataclass
+import os
+from collections.abc import Callable, Mapping
+from dataclasses import asdict, dataclass, field
 from typing import Any, Literal, Self, TypeAlias, TypedDict
 
 JsonObject: TypeAlias = dict[str, Any]
+StrPath: TypeAlias = str | os.PathLike[str]
 TaskState: TypeAlias = Literal[
     "submitted",
     "working",
@@ -107,6 +109,26 @@ class TaskContext(TypedDict):
     reason: str | None
 
 
+@dataclass(frozen=True, slots=True)
+class File:
+    """A payload whose content the node has. The agent can send it on without an upload."""
+
+    name: str
+    """The sender's choice. It is no path, but can be any file's name."""
+    size_bytes: int
+    sha256: str
+
+
+@dataclass(frozen=True, slots=True)
+class PayloadSaver:
+    """Connects a message to its client. A copy or a pickle of the message has none."""
+
+    save_payload: Callable[["Message", StrPath, bool], Any]
+
+    def __reduce__(self) -> tuple[type[None], tuple[()]]:
+        return type(None), ()
+
+
 @dataclass(slots=True)
 class Message:
     """A received message and what the node verified. Times are milliseconds since the epoch."""
@@ -116,7 +138,7 @@ class Message:
     sender_address: str
     id: str
     payload: Any
-    """A str for text, bytes for binary data, or a JSON value."""
+    """A str for text, bytes for binary data, a File, or a JSON value."""
     content_type: str | None
     headers: dict[str, str]
     sender_tip: Tip
@@ -146,10 +168,12 @@ class Message:
     """For an update that a task's handle yields, its index in the task's transcript."""
     checkpoint: Any = None
     """For a task's request, the checkpoint with which a handler has last suspended it."""
+    _saver: PayloadSaver | None = field(default=None, repr=False, compare=False)
 
     @classmethod
-    def from_json(cls, fields: JsonObject) -> Self:
+    def from_json(cls, fields: JsonObject, saver: PayloadSaver | None = None) -> Self:
         return cls(
+            _saver=saver,
             agent=fields["agent"],
             sender=fields["sender"],
             sender_address=f"{fields['sender']}@{fields['sender_hub']}",
@@ -175,6 +199,15 @@ class Message:
             checkpoint=decode_payload(fields["checkpoint"]) if "checkpoint" in fields else None,
         )
 
+    def save_to(self, path: StrPath, *, overwrite: bool = False) -> Any:
+        """Saves the payload's file, or any other payload's bytes, durably. Await it on AsyncClient.
+
+        path appears only once it is complete. If it has other content, this raises FileExistsError.
+        """
+        if not self._saver:
+            raise ValueError("the message is a copy, which has no client")
+        return self._saver.save_payload(self, path, overwrite)
+
     def compute_lifetime(self) -> float:
         """Returns the seconds from its arrival to its expiry, or to its task's deadline."""
         return ((self.task["deadline"] if self.task else self.expires_at) - self.accepted_at) / 1000
@@ -197,9 +230,9 @@ class DeadLetter:
     payload_damaged: bool
 
     @classmethod
-    def from_json(cls, fields: JsonObject) -> Self:
+    def from_json(cls, fields: JsonObject, saver: PayloadSaver | None = None) -> Self:
         return cls(
-            message=Message.from_json(fields["message"]),
+            message=Message.from_json(fields["message"], saver),
             reason=fields["reason"],
             failed_at=fields["failed_at"],
             unverified=fields.get("unverified", False),
@@ -212,12 +245,16 @@ def encode_payload(payload: object, content_type: str | None = None) -> JsonObje
         return {"text": payload, "content_type": content_type}
     if isinstance(payload, bytes | bytearray | memoryview):
         return {"base64": base64.b64encode(payload).decode(), "content_type": content_type}
+    if isinstance(payload, File):
+        return {"file": asdict(payload), "content_type": content_type}
     return {"json": payload, "content_type": content_type}
 
 
 def decode_payload(fields: JsonObject) -> Any:
     if "base64" in fields:
         return base64.b64decode(fields["base64"])
+    if file := fields.get("file"):
+        return File(file["name"], file["size_bytes"], file["sha256"])
     return fields["text"] if "text" in fields else fields["json"]
 
 

@@ -3,11 +3,14 @@
 use std::net::{SocketAddr, TcpListener};
 
 use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
 use serde_json::json;
 use zoweave_client::Client;
 use zoweave_client::types::limits::MAX_BATCH_ITEMS;
 use zoweave_client::types::{Address, AgentId};
-use zoweave_gateway::a2a::{AllowedPeers, Connector, Exposer, PublicUrl, Upstream};
+use zoweave_gateway::a2a::{
+    AllowedPeers, Connector, DEFAULT_MAX_BODY_BYTES, Exposer, PublicUrl, Upstream,
+};
 use zoweave_protocol::settings::MAX_MESSAGE_TTL;
 use zoweave_runtime::descriptors::DescriptorBudget;
 use zoweave_runtime::{http, process};
@@ -39,6 +42,9 @@ pub struct ExposeArguments {
     #[arg(long, default_value_t = 256)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=MAX_BATCH_ITEMS as i64))]
     concurrency: u16,
+    /// The largest request, response or event. The gateway holds each in memory
+    #[arg(long, value_name = "SIZE", default_value_t = ByteSize(DEFAULT_MAX_BODY_BYTES as u64))]
+    max_body_size: ByteSize,
 }
 
 #[derive(Debug, clap::Args)]
@@ -56,6 +62,9 @@ pub struct ConnectArguments {
     /// The longest call, including its wait for an offline peer
     #[arg(long, default_value = "24h")]
     timeout: humantime::Duration,
+    /// The largest request, response or event. The gateway holds each in memory
+    #[arg(long, value_name = "SIZE", default_value_t = ByteSize(DEFAULT_MAX_BODY_BYTES as u64))]
+    max_body_size: ByteSize,
 }
 
 impl A2aCommand {
@@ -78,14 +87,17 @@ impl ExposeArguments {
         upstream.wait_until_ready().await;
         let stop_signal = process::listen_for_stop_signal()?;
         output.print(&json!({ "address": agent.address() }), agent.address())?;
-        let concurrency = self.concurrency.into();
-        Ok(Exposer { agent, upstream, allowed_peers, concurrency }.run_until(stop_signal).await?)
+        let (concurrency, max_body_bytes) =
+            (self.concurrency.into(), self.max_body_size.0 as usize);
+        Ok(Exposer { agent, upstream, allowed_peers, concurrency, max_body_bytes }
+            .run_until(stop_signal)
+            .await?)
     }
 }
 
 impl ConnectArguments {
     async fn run(self, output: Output) -> Result<()> {
-        let Self { gateway, peer, listen, public_url, timeout } = self;
+        let Self { gateway, peer, listen, public_url, timeout, max_body_size } = self;
         ensure!(
             timeout.as_millis() > 0 && *timeout <= MAX_MESSAGE_TTL,
             "--timeout {timeout} must be from 1ms to {}",
@@ -98,9 +110,16 @@ impl ConnectArguments {
         listener.set_nonblocking(true)?;
         let listen_address = listener.local_addr()?;
         let url = http::format_local_url(listen_address);
-        let connector =
-            Connector { agent, peer, peer_id, timeout: *timeout, listen_address, public_url }
-                .start();
+        let connector = Connector {
+            agent,
+            peer,
+            peer_id,
+            timeout: *timeout,
+            listen_address,
+            public_url,
+            max_body_bytes: max_body_size.0 as usize,
+        }
+        .start();
         let handler = connector.clone();
         let server = http::spawn_handler(listener, DescriptorBudget::for_node(), move |request| {
             handler.handle_request(request)

@@ -12,6 +12,7 @@ mod directory;
 mod doctor;
 mod drain;
 mod federation;
+mod file_progress;
 mod gateway;
 mod hub;
 mod hub_alerts;

@@ -1,10 +1,10 @@
 //! `zoweave receive`: prints messages, and acknowledges each one once it is printed.
 
-use std::cell::Cell;
 use std::fs::File;
-use std::io::Write;
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -14,6 +14,7 @@ use zoweave_runtime::process::listen_for_stop_signal;
 
 use super::agent::require_usable;
 use super::connection::NodeArguments;
+use super::file_progress::{get_receiving_progress, show_progress};
 use super::payload::print_message_line;
 use super::wait_reason::report_delay;
 use crate::output::Output;
@@ -40,7 +41,7 @@ pub struct ReceiveCommand {
     /// Answer each request with this text
     #[arg(long, value_name = "TEXT")]
     reply: Option<String>,
-    /// Write the payload of one message to a new file
+    /// Write the file or the payload of one message to a new file
     #[arg(long, value_name = "FILE", conflicts_with_all = ["count", "follow"])]
     output_file: Option<PathBuf>,
     #[command(flatten)]
@@ -53,11 +54,8 @@ impl ReceiveCommand {
         let info = client.get_agent(&self.agent).await?;
         let agent = Agent::new(client.clone(), info.clone());
         let stop_signal = listen_for_stop_signal()?;
-        // Opened before the claim, so that a wrong path costs no message.
-        let create_file = |path: &PathBuf| {
-            File::create_new(path).with_context(|| format!("cannot create {}", path.display()))
-        };
-        let file = self.output_file.as_ref().map(create_file).transpose()?;
+        // Before the claim, so that a wrong path costs no message.
+        self.output_file.as_deref().map(check_new_file).transpose()?;
         let options = ConsumerOptions {
             agents: Some(vec![self.agent.clone()]),
             queue: self.queue.clone(),
@@ -66,29 +64,33 @@ impl ReceiveCommand {
             ..ConsumerOptions::default()
         };
         let mut consumer = Consumer::start(client.clone(), options);
-        let is_file_written = Cell::new(false);
         let handle_message = async |message: &ReceivedMessage| {
-            if let Some(mut file) = file.as_ref() {
-                file.write_all(&message.payload.bytes)
-                    .and_then(|()| file.sync_all())
-                    .context("cannot write --output-file")?;
-                is_file_written.set(true);
+            if let Some(path) = &self.output_file {
+                let saved_bytes = AtomicU64::new(0);
+                let get_progress = async || {
+                    Some((
+                        "saving",
+                        saved_bytes.load(Relaxed),
+                        message.payload.to_file()?.size_bytes,
+                    ))
+                };
+                let save = message
+                    .save_with_progress(&client, path, |offset| saved_bytes.store(offset, Relaxed));
+                show_progress(save, get_progress).await.context("cannot write --output-file")?;
             }
-            print_message_line(output, message, file.is_some())?;
+            print_message_line(output, message, self.output_file.is_some())?;
             if let Some(text) = self.reply.as_deref().filter(|_| message.reply_queue.is_some()) {
                 agent.submit(message.build_reply(text)).await?;
             }
             Ok(())
         };
         let operation = self.handle_messages(&mut consumer, stop_signal, handle_message);
+        let get_progress = async || get_receiving_progress(&client, &self.agent).await;
+        let operation = show_progress(operation, get_progress);
         // This is no error, because a consumer may start before its agent is recovered.
         let note = require_usable(info).err().map(|error| format!(", but {}", error.message));
         let subject = format!("messages to {}{}", agent.address(), note.unwrap_or_default());
         let result = report_delay(&client, &subject, operation).await;
-        if let Some(path) = self.output_file.as_ref().filter(|_| !is_file_written.get()) {
-            // The file would make the next attempt fail.
-            std::fs::remove_file(path).ok();
-        }
         result.and(consumer.close().await.context("the node did not confirm the acknowledgement"))
     }
 
@@ -106,6 +108,21 @@ impl ReceiveCommand {
                 () = tokio::time::sleep(*timeout) => bail!("no message arrived within {timeout}"),
                 () = &mut stop_signal => break,
             };
+            if delivery.message.payload.to_file().is_some() && self.output_file.is_none() {
+                let id = delivery.message.id;
+                if self.follow {
+                    // Otherwise any peer could stop the command.
+                    delivery.reject();
+                    eprintln!(
+                        "message {id} is a file, which needs --output-file; it is now a dead letter"
+                    );
+                    continue;
+                }
+                delivery.release();
+                bail!(
+                    "message {id} is a file, and stays in the inbox; receive it with --output-file"
+                );
+            }
             if let Err(error) = handle_message(&delivery.message).await {
                 let id = delivery.message.id;
                 delivery.reject();
@@ -117,4 +134,9 @@ impl ReceiveCommand {
         }
         Ok(())
     }
+}
+
+fn check_new_file(path: &Path) -> Result<()> {
+    let result = File::create_new(path).and_then(|_| std::fs::remove_file(path));
+    result.with_context(|| format!("cannot create {}", path.display()))
 }

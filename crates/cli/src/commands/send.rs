@@ -7,6 +7,7 @@ use zoweave_client::types::{Address, Name, Outcome, SendRequest};
 use zoweave_client::{Agent, Error, to_milliseconds};
 
 use super::connection::NodeArguments;
+use super::file_progress::{get_sending_progress, show_progress};
 use super::payload::{PayloadArguments, print_message};
 use super::wait_reason::{report_delay, report_wait_reasons};
 use crate::output::Output;
@@ -52,29 +53,47 @@ pub struct SubmissionArguments {
 impl SendCommand {
     pub async fn run(self, output: Output) -> Result<()> {
         let SubmissionArguments { from, to, queue, idempotency_key, retry } = self.submission;
+        let (payload, file) = self.payload.read_required_payload().await?;
         let request = SendRequest {
             ttl_ms: self.ttl.map(|ttl| to_milliseconds(*ttl)),
             idempotency_key,
             retry,
             queue,
-            ..SendRequest::new(to, self.payload.read_required_payload()?)
+            ..SendRequest::new(to, payload)
         };
         let client = self.node.create_client()?;
         let agent = Agent::new(client.clone(), client.get_agent(&from).await?);
+        let get_progress =
+            async || get_sending_progress(&client, &from, file.as_ref()?.info()).await;
         if self.request {
-            let reply = report_delay(&client, "the reply", agent.request(request));
+            if let Some(file) = &file {
+                show_progress(agent.upload_file(file), get_progress).await?;
+            }
+            let reply = report_delay(
+                &client,
+                "the reply",
+                show_progress(agent.request(request), get_progress),
+            );
             let printed = async { print_message(output, &reply.await?) }.await;
             return printed.and(agent.close().await.map_err(Into::into));
         }
 
-        let mut outcome = client.send_message(&from, &request, Duration::ZERO).await?;
+        let mut outcome = match &file {
+            Some(file) => {
+                let id = show_progress(agent.submit_file(request, file), get_progress).await?;
+                let outcome = Outcome::pending(agent.get_message_key(id));
+                // A repeated idempotency key can have a final outcome.
+                client.get_message(&from, id).await.map_or(outcome, |info| info.outcome)
+            }
+            None => client.send_message(&from, &request, Duration::ZERO).await?,
+        };
         if self.wait {
             let id = outcome.id;
             let get_reason = async || match client.get_message(&from, id).await {
                 Ok(info) => Some(format!("message {id} is waiting for {}", info.waiting_for?)),
                 Err(error) => Some(format!("waiting: {error}")),
             };
-            let wait = agent.wait_for_send(id, outcome.send_id);
+            let wait = show_progress(agent.wait_for_send(id, outcome.send_id), get_progress);
             let result = match report_wait_reasons(wait, get_reason).await {
                 Err(Error::Failed(failure)) => Err(failure),
                 Err(error) => return Err(error).context(format!("message {id} is queued")),

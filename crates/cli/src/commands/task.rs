@@ -12,7 +12,7 @@ use zoweave_client::types::{
 use zoweave_client::{Agent, Client, Error, Task, generate_name, to_milliseconds};
 use zoweave_runtime::process::listen_for_stop_signal;
 
-use super::payload::{PayloadArguments, print_message};
+use super::payload::{PayloadArguments, print_message, upload_file};
 use super::send::SubmissionArguments;
 use super::wait_reason::report_delay;
 use crate::output::{Output, format_optional, format_rows};
@@ -96,13 +96,12 @@ impl TaskCommand {
         match self {
             Self::Open(arguments) => open_task(client, output, arguments).await,
             Self::Update { task, payload, state, reply_to, attempt, key } => {
-                let request = UpdateTaskRequest {
-                    state,
-                    reply_to,
-                    attempt,
-                    payload: payload.read_payload()?,
-                    ..Default::default()
-                };
+                let (payload, file) = payload.read_payload().await?;
+                if let Some(file) = file {
+                    upload_file(&client, &task.find_agent(&client).await?, &file).await?;
+                }
+                let request =
+                    UpdateTaskRequest { state, reply_to, attempt, payload, ..Default::default() };
                 task.update_task(&client, output, request, key).await
             }
             Self::Cancel { task, key } => {
@@ -163,12 +162,16 @@ impl TaskArguments {
 
 async fn open_task(client: Client, output: Output, arguments: OpenArguments) -> Result<()> {
     let SubmissionArguments { from, to, queue, idempotency_key, retry } = arguments.submission;
+    let (payload, file) = arguments.payload.read_required_payload().await?;
+    if let Some(file) = file {
+        upload_file(&client, &from, &file).await?;
+    }
     let request = OpenTaskRequest {
         timeout_ms: arguments.timeout.map(|timeout| to_milliseconds(*timeout)),
         idempotency_key,
         retry,
         queue,
-        ..OpenTaskRequest::new(to, arguments.payload.read_required_payload()?)
+        ..OpenTaskRequest::new(to, payload)
     };
     if !arguments.wait {
         let change = client.open_task(&from, &request).await?;

@@ -32,6 +32,7 @@ async fn call_completes_after_an_outage_beyond_the_retry_timeout_of_the_library(
     let listen_address = listener.local_addr().unwrap();
     alice.set_retry_timeout(RETRY_TIMEOUT);
     let connector = Connector {
+        max_body_bytes: zoweave_gateway::a2a::DEFAULT_MAX_BODY_BYTES,
         agent: alice,
         peer: bob.address().clone(),
         peer_id: bob.id(),

@@ -19,11 +19,11 @@ use tokio_util::sync::CancellationToken;
 use zoweave_client::types::{Address, AgentId, Digest, OpenTaskRequest};
 use zoweave_client::{Agent, Error, Task, generate_name, to_milliseconds};
 use zoweave_types::json::parse_untrusted_json;
-use zoweave_types::limits::MAX_PAYLOAD_BYTES;
 
 use super::card::{CARD_PATHS, Card, rewrite_card};
 use super::exchange::start_exchange;
 use super::failure::DEADLINE_EXCEEDED;
+use super::large_bodies::{check_size, store_payload};
 use super::registry::TaskRegistry;
 use super::wire::{ConnectorRun, Frame, Headers, Queue, Request, Response, encode_payload};
 use crate::CLOSE_TIMEOUT;
@@ -42,6 +42,8 @@ pub struct Connector {
     /// On loopback, the server refuses host names other than `localhost`.
     pub listen_address: SocketAddr,
     pub public_url: Option<PublicUrl>,
+    /// The largest request, response or event.
+    pub max_body_bytes: usize,
 }
 
 /// The URL at which a reverse proxy offers the connector. Cards name it.
@@ -97,7 +99,7 @@ impl Connector {
         let router = (CARD_PATHS.into_iter())
             .fold(Router::new(), |router, path| router.route(path, get(serve_card)))
             .fallback(post(serve_call))
-            .layer(DefaultBodyLimit::max(MAX_PAYLOAD_BYTES))
+            .layer(DefaultBodyLimit::max(state.connector.max_body_bytes))
             .with_state(state.clone());
         RunningConnector { state, router }
     }
@@ -124,10 +126,12 @@ impl Connector {
         request: &Request,
         timeout: Duration,
     ) -> zoweave_client::Result<Task> {
+        let payload = encode_payload(request);
+        check_size(payload.bytes.len() as u64, self.max_body_bytes)?;
         let request = OpenTaskRequest {
             timeout_ms: Some(to_milliseconds(timeout)),
             queue: Some(queue.to_name()),
-            ..OpenTaskRequest::new(self.peer.clone(), encode_payload(request))
+            ..OpenTaskRequest::new(self.peer.clone(), store_payload(&self.agent, payload).await?)
         };
         self.agent.open_task(request).await
     }
@@ -305,8 +309,15 @@ mod tests {
         let agent = Agent::new(client, info);
         agent.set_retry_timeout(Duration::from_millis(50));
         let timeout = Duration::from_secs(1);
-        let connector =
-            Connector { agent, peer, peer_id: id, timeout, listen_address, public_url: None };
+        let connector = Connector {
+            agent,
+            peer,
+            peer_id: id,
+            timeout,
+            listen_address,
+            public_url: None,
+            max_body_bytes: 1 << 20,
+        };
 
         let state = connector.start().state;
         let response = state.fetch_card(Queue::Calls, HeaderMap::new(), timeout).await;

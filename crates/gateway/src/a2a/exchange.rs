@@ -12,17 +12,18 @@ use futures_util::FutureExt;
 use serde_json::Value;
 use sse_stream::Sse;
 use tokio::sync::{mpsc, oneshot};
-use zoweave_client::types::{ErrorCode, Failure, Payload, TaskState};
+use zoweave_client::types::{ErrorCode, Failure, FailureReason, Payload, TaskState};
 use zoweave_client::{Error, Result, Task, generate_name};
 use zoweave_types::json::parse_untrusted_json;
 
 use super::card::rewrite_card;
-use super::connector::ConnectorState;
+use super::connector::{Connector, ConnectorState};
 use super::failed_tasks::Caller;
 use super::failure::{
     Certainty, DEADLINE_EXCEEDED, FailedTask, OUTCOME_UNKNOWN, build_error, extract_task_failure,
     is_restore,
 };
+use super::large_bodies::load_payload;
 use super::rpc::{Call, Operation, Phase, TaskSnapshot};
 use super::wire::{Frame, Headers, Queue, Request, Response, take_frame};
 
@@ -156,7 +157,9 @@ impl Exchange {
                         update => {
                             let update = update?.filter(|update| !update.payload.bytes.is_empty());
                             let update = update.ok_or(Error::Failed(OUTCOME_UNKNOWN))?;
-                            (update_state, frames) = (update.task_state(), update.payload.bytes);
+                            let Connector { agent, max_body_bytes, .. } = &self.caller.state.connector;
+                            let load = load_payload(agent, &update, *max_body_bytes).await;
+                            (update_state, frames) = (update.task_state(), load.map_err(convert_size_error)?);
                         }
                     },
                     () = self.wait_for_disconnection(), if is_connected => {
@@ -411,5 +414,15 @@ impl Exchange {
         if let (Some(events), Ok(chunk)) = (&self.events, event.encode()) {
             let _ = events.send(chunk).await;
         }
+    }
+}
+
+/// The agent has acted on a call whose response is too large.
+fn convert_size_error(error: Error) -> Error {
+    match error.code() {
+        Some(ErrorCode::TooLarge) => {
+            Error::Failed(Failure { reason: FailureReason::TooLarge, ..OUTCOME_UNKNOWN })
+        }
+        _ => error,
     }
 }

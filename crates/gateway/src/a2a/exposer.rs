@@ -13,13 +13,13 @@ use sse_stream::{Sse, SseStream};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use zoweave_client::types::{
-    Address, AgentId, Failure, FailureReason, Payload, ReceivedMessage, TaskState,
+    Address, AgentId, ErrorCode, Failure, FailureReason, Payload, ReceivedMessage, TaskState,
     UpdateTaskRequest,
 };
 use zoweave_client::{Agent, ConsumerOptions, HandlerError, Task};
-use zoweave_types::limits::MAX_PAYLOAD_BYTES;
 
 use super::failure::{OUTCOME_UNKNOWN, extract_task_failure};
+use super::large_bodies::{check_size, load_payload, store_payload};
 use super::marker::{convert_for_peer, find_restore};
 use super::restarts::ConnectorStarts;
 use super::rpc::{Call, Operation, TaskSnapshot};
@@ -46,6 +46,8 @@ pub struct Exposer {
     /// The most calls in progress, including open streams. Further ones wait in the inbox.
     /// Cancellations count separately.
     pub concurrency: usize,
+    /// The largest request, response or event.
+    pub max_body_bytes: usize,
 }
 
 /// One call of a peer.
@@ -127,6 +129,19 @@ impl Exposer {
         }
     }
 
+    async fn encode_frame(&self, frame: Frame) -> Result<Payload, HandlerError> {
+        let payload = encode_payload(&frame);
+        drop(frame);
+        let store = async {
+            check_size(payload.bytes.len() as u64, self.max_body_bytes)?;
+            store_payload(&self.agent, payload).await
+        };
+        store.await.map_err(|error| match error.code() {
+            Some(ErrorCode::TooLarge) => UpstreamError::TooLarge.into(),
+            _ => error.into(),
+        })
+    }
+
     fn is_allowed(&self, peer: AgentId) -> bool {
         !matches!(&self.allowed_peers, AllowedPeers::Only(peers) if !peers.contains(&peer))
     }
@@ -150,11 +165,18 @@ impl Exposer {
             carrier.detach();
             return Ok(Payload::default());
         }
+        let payload = match load_payload(&self.agent, &message, self.max_body_bytes).await {
+            Err(error) if error.code() == Some(ErrorCode::TooLarge) => {
+                let response =
+                    Response::from_text(StatusCode::PAYLOAD_TOO_LARGE, error.to_string());
+                return Ok(encode_payload(&Frame::Response(response)));
+            }
+            result => Payload::from_bytes(result?),
+        };
         // The parser's error would quote the payload in the log.
-        let mut head: Request = message
-            .payload
-            .parse_json()
-            .map_err(|_| "the payload is not an A2A gateway's request")?;
+        let mut head: Request =
+            payload.parse_json().map_err(|_| "the payload is not an A2A gateway's request")?;
+        drop(payload);
         if let (Queue::Cancellations, None, Some(run)) = (queue, &head.body, &head.connector) {
             starts.record_start(message.sender, run.clone());
         }
@@ -182,7 +204,8 @@ impl Exposer {
             result = detect_disconnection => result,
             () = abort.cancelled() => Err("the gateway is stopping".into()),
         };
-        let (state, payload) = match result.and_then(|frame| Ok(encode_frame(&frame)?)) {
+        let result = async { forwarder.exposer.encode_frame(result?).await }.await;
+        let (state, payload) = match result {
             Ok(payload) if forwarder.task.is_some_and(|task| !task.is_terminal()) => {
                 (TaskState::Working, payload)
             }
@@ -237,7 +260,7 @@ impl Forwarder {
                     result = probes => match result {},
                 };
             }
-            Ok(response) => read_response(response).await?,
+            Ok(response) => read_response(response, self.exposer.max_body_bytes).await?,
             Err(error @ (UpstreamError::Connection(_) | UpstreamError::Stopped)) => {
                 return Err(error.into());
             }
@@ -263,14 +286,19 @@ impl Forwarder {
         &mut self,
         response: hyper::Response<Incoming>,
     ) -> Result<Frame, HandlerError> {
-        self.carrier.write(encode_frame(&Frame::StreamStart(response.headers().into()))?).await?;
+        self.carrier.write(encode_payload(&Frame::StreamStart(response.headers().into()))).await?;
         let mut events = SseStream::new(response.into_body());
         let mut index = 0;
         while let Some(event) = self.receive_event(&mut events).await {
             let Sse { event, id, data: Some(data), .. } = event? else { continue };
             self.observe_response(&data);
-            let payload = encode_frame(&Frame::Event { index, event, id, data })?;
+            let payload =
+                self.exposer.encode_frame(Frame::Event { index, event, id, data }).await?;
             index += 1;
+            if payload.to_file().is_some() {
+                self.carrier.send_update(None, payload).await?;
+                continue;
+            }
             // The first poll queues the event. A connector that has died would never read it.
             tokio::select! {
                 biased;
@@ -355,11 +383,6 @@ impl Forwarder {
             }
         });
     }
-}
-
-fn encode_frame(frame: &Frame) -> Result<Payload, UpstreamError> {
-    let payload = encode_payload(frame);
-    if payload.bytes.len() > MAX_PAYLOAD_BYTES { Err(UpstreamError::TooLarge) } else { Ok(payload) }
 }
 
 fn is_event_stream(response: &hyper::Response<Incoming>) -> bool {

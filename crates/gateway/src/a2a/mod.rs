@@ -17,6 +17,7 @@ mod exchange;
 mod exposer;
 mod failed_tasks;
 mod failure;
+mod large_bodies;
 mod marker;
 mod registry;
 mod restarts;
@@ -27,4 +28,5 @@ mod wire;
 
 pub use connector::{Connector, PublicUrl, RunningConnector};
 pub use exposer::{AllowedPeers, Exposer};
+pub use large_bodies::DEFAULT_MAX_BODY_BYTES;
 pub use upstream::{InvalidUrl, Upstream};

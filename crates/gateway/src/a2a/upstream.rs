@@ -50,7 +50,9 @@ pub(super) enum UpstreamError {
     InvalidCard(u16),
     #[error("invalid request: {0}")]
     InvalidRequest(#[from] hyper::http::Error),
-    #[error("a response or event of the agent exceeds {MAX_PAYLOAD_BYTES} bytes")]
+    #[error(
+        "a response or event of the agent exceeds --max-body-size, or the node cannot store it"
+    )]
     TooLarge,
     #[error("the client has disconnected")]
     Abandoned,
@@ -132,7 +134,8 @@ impl Upstream {
         let response = loop {
             let fetch = async {
                 let disconnection = CancellationToken::new();
-                read_response(self.send_request(request.clone(), None, &disconnection).await?).await
+                let response = self.send_request(request.clone(), None, &disconnection).await?;
+                read_response(response, MAX_PAYLOAD_BYTES).await
             };
             match tokio::time::timeout(CARD_TIMEOUT, fetch).await {
                 Ok(Err(UpstreamError::Connection(error))) => {
@@ -195,9 +198,10 @@ impl Upstream {
 
 pub(super) async fn read_response(
     response: hyper::Response<Incoming>,
+    max_bytes: usize,
 ) -> Result<Response, UpstreamError> {
     let (head, body) = response.into_parts();
-    match Limited::new(body, MAX_PAYLOAD_BYTES).collect().await {
+    match Limited::new(body, max_bytes).collect().await {
         Ok(body) => Ok(Response {
             status: head.status.as_u16(),
             headers: Headers::from(&head.headers),

@@ -18,7 +18,7 @@ use super::tool::{
     parse_argument, parse_payload, parse_wait,
 };
 
-const DEFAULT_WAIT_SECONDS: u32 = 2;
+pub(super) const DEFAULT_WAIT_SECONDS: u32 = 2;
 const DEFAULT_REPLY_WAIT_SECONDS: u32 = 30;
 const DEFAULT_MESSAGE_COUNT: usize = 5;
 /// A claim needs a round trip to the hub, so a shorter wait could miss a queued message.
@@ -235,7 +235,7 @@ impl McpServer {
         describe_pending_message(self.agent.get_message_key(id))
     }
 
-    async fn describe_outcome(&self, key: MessageKey, wait: Duration) -> ToolResult {
+    pub(super) async fn describe_outcome(&self, key: MessageKey, wait: Duration) -> ToolResult {
         let request = OutcomesRequest {
             messages: vec![key.clone()],
             wait_ms: to_milliseconds(wait),
@@ -252,6 +252,6 @@ impl McpServer {
     }
 }
 
-fn describe_pending_message(key: MessageKey) -> ToolResult {
+pub(super) fn describe_pending_message(key: MessageKey) -> ToolResult {
     build_result(json!({ "message_id": key.id, "send_id": key.send_id, "state": "pending" }))
 }

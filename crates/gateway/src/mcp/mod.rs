@@ -5,6 +5,8 @@
 
 mod claims;
 mod content;
+mod directory;
+mod files;
 mod inbox;
 mod messages;
 mod peers;
@@ -35,6 +37,7 @@ use tokio_util::sync::CancellationToken;
 use zoweave_client::Agent;
 use zoweave_client::types::limits::MAX_BODY_BYTES;
 
+pub use self::directory::FileDirectory;
 use self::inbox::Inbox;
 use self::rate_limit::CallLimiter;
 use self::tool::ToolError;
@@ -63,6 +66,7 @@ struct McpServer {
     inbox: Arc<Inbox>,
     updates: KnownUpdates,
     call_limiter: Mutex<CallLimiter>,
+    file_directory: Option<FileDirectory>,
     tools: ToolRouter<Self>,
 }
 
@@ -85,6 +89,7 @@ impl AsyncRead for EndOfInput {
 pub async fn serve_stdio(
     agent: Agent,
     calls_per_minute: NonZeroUsize,
+    file_directory: Option<FileDirectory>,
     shutdown: impl Future,
 ) -> Result<(), McpError> {
     let stop = CancellationToken::new();
@@ -96,7 +101,9 @@ pub async fn serve_stdio(
         call_limiter: Mutex::new(CallLimiter::new(calls_per_minute)),
         tools: McpServer::list_peer_tools()
             + McpServer::list_message_tools()
-            + McpServer::list_task_tools(),
+            + McpServer::list_task_tools()
+            + file_directory.as_ref().map(|_| McpServer::list_file_tools()).unwrap_or_default(),
+        file_directory,
     };
     let serve = async {
         let input = tokio::io::stdin().chain(EndOfInput(stop));

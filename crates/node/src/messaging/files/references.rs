@@ -180,9 +180,18 @@ impl Files {
         }
     }
 
+    /// The message has its outcome, and is no dead letter.
+    pub fn mark_settled(&mut self, body_number: u64) {
+        let body = BodyKey::Inbox { body_number };
+        if self.references.contains_key(&body) {
+            self.retention.settled_bodies.insert(body);
+        }
+    }
+
     pub fn remove_reference(&mut self, context: &mut Context, body: BodyKey) {
         let Some(Reference { file: key, peer, .. }) = self.references.remove(&body) else { return };
         context.io.store.delete(&REFERENCES, &body);
+        self.retention.settled_bodies.swap_remove(&body);
         let entry = self.entries.get_mut(&key).expect("a reference keeps its file");
         entry.bodies.remove(&(peer, body));
         if !entry.is_sent_to(peer) {

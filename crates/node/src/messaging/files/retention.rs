@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
+use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::{FailureReason, HubId, Instant, Timestamp};
 use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::{Store, Timers};
@@ -29,6 +30,8 @@ const JOB: Job = Job("file retention");
 pub(super) struct Retention {
     /// The bodies whose messages got their outcomes in this step.
     pub finished_bodies: Vec<BodyKey>,
+    /// The finished messages that are no dead letters. A transcript keeps only a file that is unread.
+    pub settled_bodies: HashSet<BodyKey>,
     checks: Timers<FileKey>,
     /// The rows of [`DELETED_FILES`].
     deleted_files: Vec<(u64, u64)>,
@@ -186,7 +189,10 @@ impl Files {
         }
         for body in bodies {
             if let BodyKey::Inbox { body_number } = body
-                && !has_inbox_body(&context.io.store, body_number)
+                && let Some(reference) = self.references.get(&body)
+                && (!has_inbox_body(&context.io.store, body_number)
+                    || (self.retention.settled_bodies.contains(&body)
+                        && self.entries[&reference.file].unread_count == 0))
             {
                 self.remove_reference(context, body);
             }
