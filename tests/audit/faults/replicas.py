@@ -52,14 +52,14 @@ async def separate_replicas(context: Context) -> None:
 
 
 async def disable_replica_and_hub(context: Context) -> None:
-    """Disable the active replica and its home hub at once."""
+    """Disable the active replica and its home hub at once. The replica must rejoin first."""
     node, random = _choose_node(context, replica_count=2), context.random
     replica_mode = random.choice(("kill", "empty", "pause", "stall"))
     hub_mode = random.choice([mode for mode in OUTAGE_MODES if mode not in PARTITION_MODES])
     async with (
         context.load.suspend_rotations(),
-        _preserve_rules(context, node),
         disable_hub(context, context.federation.home_hubs[node], hub_mode),
+        _preserve_rules(context, node),
         _disable_replica(context, node, node.active, replica_mode),
     ):
         await context.load.exchange_messages()

@@ -142,7 +142,23 @@ impl RegisterClient {
         }
     }
 
-    /// Takes the tickets in a node's `store`. Without them, only the home hub can supply any.
+    pub fn tickets(&self) -> &[Ticket] {
+        &self.tickets
+    }
+
+    /// Keeps those for new members. Another replica's can be for an invitation that has been revoked.
+    pub fn add_tickets(&mut self, tickets: Vec<Ticket>) {
+        let &Invitation { hub, id, .. } = &self.config.invitation;
+        for ticket in tickets {
+            if (ticket.home, ticket.invitation) == (hub, id)
+                && self.tickets.iter().all(|known| known.member != ticket.member)
+            {
+                self.tickets.push(ticket);
+            }
+        }
+    }
+
+    /// Takes the tickets in a node's `store`.
     pub fn load_tickets(&mut self, store: &Store) {
         self.add_tickets(crate::links::read_tickets(store, &self.config.invitation));
     }
@@ -262,14 +278,6 @@ impl RegisterClient {
             known_revision: self.register.as_ref().map(|register| register.revision),
             resend_time: Instant(0),
         });
-    }
-
-    fn add_tickets(&mut self, tickets: Vec<Ticket>) {
-        for ticket in tickets {
-            if self.tickets.iter().all(|known| known.member != ticket.member) {
-                self.tickets.push(ticket);
-            }
-        }
     }
 
     fn handle_frame<R>(&mut self, io: &mut Io<R>, hub: HubId, frame: Frame) {

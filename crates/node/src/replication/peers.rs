@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use zoweave_protocol::wire::replica::PeerStatus;
 use zoweave_protocol::wire::{EarlyFrame, ReplicaFrame};
-use zoweave_protocol::{Frame, Instant, PublicKey};
+use zoweave_protocol::{Frame, Instant, PublicKey, Ticket};
 use zoweave_runtime::scheduling::Backoff;
 use zoweave_runtime::{Input, Io, LinkId};
 
@@ -26,6 +26,7 @@ pub(super) struct Peer {
     /// The link that this replica dialed, and whether it is open.
     outbound: Option<(LinkId, bool)>,
     sent_status: Option<PeerStatus>,
+    sent_tickets: Vec<Ticket>,
     dial_time: Instant,
     backoff: Backoff,
     /// Why the last dial failed or its link closed, unless a later one is open.
@@ -35,7 +36,7 @@ pub(super) struct Peer {
     pub status: Option<PeerStatus>,
 }
 
-/// A frame of the stream, or an answer to it.
+/// Any frame but a status.
 pub(super) struct PeerFrame {
     pub peer: PublicKey,
     pub link: LinkId,
@@ -84,7 +85,7 @@ impl Peers {
                 let (&key, peer) = self.peers.iter_mut().find(|(_, peer)| has_link(peer))?;
                 match (frame, peer.inbound == Some(link)) {
                     (ReplicaFrame::Status(status), true) => peer.status = Some(status),
-                    (frame @ ReplicaFrame::RecordPart(_), true)
+                    (frame @ (ReplicaFrame::RecordPart(_) | ReplicaFrame::Tickets(_)), true)
                     | (
                         frame @ (ReplicaFrame::Join { .. } | ReplicaFrame::Acknowledge { .. }),
                         false,
@@ -105,8 +106,13 @@ impl Peers {
         self.forget_link(io, link, reason.to_owned());
     }
 
-    /// Dials the peers, and sends each the result of `build_status` if that has changed.
-    pub fn flush(&mut self, io: &mut Io<Reply>, build_status: impl Fn(PublicKey) -> PeerStatus) {
+    /// Dials the peers, and sends each `tickets` and the result of `build_status` if they have changed.
+    pub fn flush(
+        &mut self,
+        io: &mut Io<Reply>,
+        tickets: &[Ticket],
+        build_status: impl Fn(PublicKey) -> PeerStatus,
+    ) {
         for (&key, peer) in &mut self.peers {
             match peer.outbound {
                 None if peer.dial_time <= io.now.monotonic => {
@@ -114,6 +120,13 @@ impl Peers {
                     peer.outbound = peer.address.as_ref().map(dial);
                 }
                 Some((link, true)) => {
+                    if peer.sent_tickets != tickets {
+                        peer.sent_tickets = tickets.to_vec();
+                        io.send_early(
+                            link,
+                            EarlyFrame::new(ReplicaFrame::Tickets(tickets.to_vec())),
+                        );
+                    }
                     let status = build_status(key);
                     if peer.sent_status.replace(status) != Some(status) {
                         io.send_early(link, EarlyFrame::new(ReplicaFrame::Status(status)));
@@ -136,7 +149,7 @@ impl Peers {
             } else if peer.outbound.take_if(|(outbound, _)| *outbound == link).is_some() {
                 let delay = peer.backoff.record_failure_with_jitter(REDIAL_DELAYS, &mut io.rng);
                 (peer.dial_time, peer.sent_status) = (io.now.monotonic + delay, None);
-                peer.dial_error = Some(reason.clone());
+                (peer.dial_error, peer.sent_tickets) = (Some(reason.clone()), Vec::new());
             }
         }
     }

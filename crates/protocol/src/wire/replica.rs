@@ -6,8 +6,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::codec;
 use crate::register::MemberId;
+use crate::{Ticket, codec};
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum ReplicaFrame {
@@ -22,6 +22,8 @@ pub enum ReplicaFrame {
     Acknowledge {
         offset: u64,
     },
+    /// Sent like `Status`. A replica with an empty store needs them while the home hub is away.
+    Tickets(Vec<Ticket>),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

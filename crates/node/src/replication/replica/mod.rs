@@ -147,6 +147,9 @@ impl Replica {
             return;
         };
         match (&mut self.role, frame) {
+            (_, PeerFrame { frame: ReplicaFrame::Tickets(tickets), .. }) => {
+                self.client.add_tickets(tickets)
+            }
             (
                 Role::Following(receiver),
                 PeerFrame { link, frame: ReplicaFrame::RecordPart(part), .. },
@@ -170,7 +173,7 @@ impl Replica {
         self.client.set_probe_answer(Some(self.build_probe_answer(now)));
         self.client.flush(io);
         let mut peers = std::mem::take(&mut self.peers);
-        peers.flush(io, |peer| self.build_status(peer, now));
+        peers.flush(io, self.client.tickets(), |peer| self.build_status(peer, now));
         self.peers = peers;
         let state = self.get_state();
         self.config.state.send_if_modified(|shown| shown.replace(state) != Some(state));
