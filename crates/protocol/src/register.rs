@@ -36,7 +36,7 @@ pub struct Register {
     pub term: u64,
     /// The process that was granted `term`.
     pub active: ReplicaProcess,
-    /// The synchronized set. It has the active replica, or is empty if the node has left the group.
+    /// The synchronized set. It has the active replica.
     pub members: Vec<Member>,
     /// The keys of the replicas that may change the register.
     pub replicas: Vec<PublicKey>,
@@ -138,8 +138,7 @@ impl Register {
             && replicas.iter().all(|&key| count_replicas(key) == 1)
             && (members.iter())
                 .all(|member| count_members(member.key) == 1 && count_replicas(member.key) == 1)
-            && count_replicas(active.key) == 1
-            && (members.is_empty() || count_members(active.key) == 1)
+            && count_members(active.key) == 1
     }
 }
 
@@ -301,7 +300,6 @@ mod tests {
         let stale = RegisterChange { expected_revision: Some(6), ..build_takeover(Takeover, 1) };
         let cases = [
             ("removal", 0, update(|new| new.members.truncate(1)), Ok(())),
-            ("departure", 0, update(|new| new.members.clear()), Ok(())),
             ("active left out", 0, update(|new| _ = new.members.remove(0)), Err(InvalidValue)),
             ("unlisted member", 0, update(|new| new.replicas.truncate(1)), Err(InvalidValue)),
             ("same revision", 0, update(|new| new.revision = 7), Err(InvalidValue)),

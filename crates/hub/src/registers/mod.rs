@@ -179,10 +179,12 @@ impl Registers {
 
     /// Detaches the agents of earlier terms, so that the next term's logins find no clone. If a view change
     /// loses the term that this hub has read, that has cost the active replica only its links.
+    ///
+    /// A group without the register has some of the node's agents, or was restored. It relies on the proofs.
     fn close_deposed_links(&self, context: &mut Context, views: &Views, key: RegisterKey) {
-        let Some(Register { term: current_term, .. }) = read_register(context, views, key) else {
-            return;
-        };
+        let claimed_terms = self.list_links(key).filter_map(|(_, replica)| replica.term);
+        let stored_term = read_register(context, views, key).map(|register| register.term);
+        let Some(current_term) = stored_term.or(claimed_terms.max()) else { return };
         for (link, replica) in self.list_links(key) {
             if let Some(term) = replica.term.filter(|term| *term < current_term) {
                 context.reject_link(link, LinkError::TermEnded { term, current_term });

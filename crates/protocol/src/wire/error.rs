@@ -26,7 +26,7 @@ pub enum LinkError {
     InvalidTicket { home: HubId, invitation: InvitationId },
     #[error("this link may open no tunnel to hub {0}")]
     ForbiddenTarget(HubId),
-    #[error("this replica's term {term} has ended; the register has term {current_term}")]
+    #[error("this replica's term {term} has ended; term {current_term} has begun")]
     TermEnded { term: u64, current_term: u64 },
 }
 

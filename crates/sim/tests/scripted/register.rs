@@ -490,6 +490,28 @@ fn next_term_replaces_a_running_node_without_an_alert() {
 }
 
 #[test]
+fn group_without_the_register_follows_the_latest_term() {
+    let (simulation, alice, bob) = start_pair(6);
+    let mut fixture = Fixture { simulation, replicas: Vec::new(), alice, bob };
+    let node = fixture.copy_active_node();
+    fixture.start_node(node, 1, 2);
+    fixture.run_for(SETTLE_TIME * 4);
+    deliver_message(&mut fixture.simulation, &fixture.alice, &fixture.bob.on_node(node));
+    assert_eq!(fixture.count_clone_alerts(), 0);
+}
+
+#[test]
+fn term_of_another_register_detaches_nobody() {
+    let mut fixture = Fixture::start(6);
+    let node = fixture.copy_active_node();
+    let active_term = ActiveTerm { keys: build_keys(1, 1), term: 2 };
+    fixture.simulation.node_config_mut(node).active_term = Some(active_term);
+    fixture.simulation.start_host(Host::Node(node));
+    fixture.run_for(SETTLE_TIME);
+    assert_ne!(fixture.count_clone_alerts(), 0);
+}
+
+#[test]
 fn term_that_was_not_granted_detaches_nobody() {
     let mut fixture = Fixture::start(6);
     let node = fixture.copy_active_node();
