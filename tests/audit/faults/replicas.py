@@ -10,6 +10,7 @@ from pathlib import Path
 from audit.faults.context import Context
 from audit.faults.failover import OUTAGE_MODES, PARTITION_MODES, disable_hub
 from audit.harness.replicas import Replica, ReplicatedNode
+from audit.harness.waiting import repeat_until
 from audit.history import JsonObject
 
 STOP_MODES = ("kill", "terminate", "empty", "restore", "roll_back")
@@ -71,7 +72,7 @@ async def interrupt_takeovers(context: Context) -> None:
     async with _preserve_rules(context, node):
         for _ in range(6):
             mode = random.choice(("kill", "terminate", "pause", "pause"))
-            async with _disable_replica(context, node, random.choice(node.replicas), mode):
+            async with _interrupt_replica(context, node, random.choice(node.replicas), mode):
                 await asyncio.sleep(random.random())
             await asyncio.sleep(random.random() / 2)
 
@@ -79,14 +80,21 @@ async def interrupt_takeovers(context: Context) -> None:
 async def kill_all_replicas(context: Context) -> None:
     """Kill all replicas, and roll one back in place. The highest commit must win."""
     node, random = _choose_node(context), context.random
-    outdated = random.choice(node.replicas)
+    outdated, intact = random.sample(node.replicas, 2)
     snapshot = await _take_snapshot(outdated)
     async with _preserve_rules(context, node):
         await context.load.exchange_messages()
         await node.wait_until_synchronized()
         await asyncio.gather(*(replica.stop() for replica in node.replicas))
         node.add_record("replica_outage", mode="kill_all")
-        _replace_files(outdated, snapshot)
+        # A slow host may just have removed `intact` from the set.
+        await intact.start()
+        async for _ in repeat_until(f"{intact.name} has read the set"):
+            if (status := await intact.read_status()) and (members := _list_members(node, status)):
+                break
+        await intact.stop()
+        if intact in members:
+            _replace_files(outdated, snapshot)
         for replica in random.sample(node.replicas, len(node.replicas)):
             await replica.start()
             await asyncio.sleep(random.random())
@@ -127,27 +135,56 @@ async def _disable_each_role(context: Context, mode: str) -> None:
 async def _disable_replica(
     context: Context, node: ReplicatedNode, replica: Replica, mode: str
 ) -> AsyncIterator[None]:
-    """Keep `replica` unavailable within the context. `mode` is one of `REPLICA_MODES`."""
+    """Keep `replica` unavailable within the context, while another one is active.
+
+    A slow host can remove a standby from the set at any time. If that has left `replica` the only
+    member, the node must wait for it, so the fault is undone before any data is lost, and repeated.
+    """
     backup = await node.create_backup() if mode == "restore" else None
     snapshot = await _take_snapshot(replica) if mode == "roll_back" else None
     if backup or snapshot:
         await context.load.exchange_messages()
+    async for _ in repeat_until(f"{replica.name} is disabled while the set has another member"):
         await node.wait_until_synchronized()
+        async with _interrupt_replica(context, node, replica, mode):
+            if await _wait_for_exclusion(node, replica):
+                if backup:
+                    await replica.restore_backup(backup)
+                elif snapshot:
+                    _replace_files(replica, snapshot)
+                elif mode == "empty":
+                    shutil.rmtree(replica.directory / "data")
+                yield
+                return
+
+
+async def _wait_for_exclusion(node: ReplicatedNode, replica: Replica) -> bool:
+    """Return True once another replica is active without `replica`, and False if none can be."""
+    async for _ in repeat_until(f"{node.name} continues without {replica.name}"):
+        statuses = [await each.read_status() for each in node.replicas if each is not replica]
+        for status in filter(None, statuses):
+            if (members := _list_members(node, status)) == [replica]:
+                return False
+            if status["role"] == "active" and replica not in members:
+                return True
+    raise AssertionError("repeat_until raises at its timeout")
+
+
+def _list_members(node: ReplicatedNode, status: JsonObject) -> list[Replica]:
+    listed = zip(node.replicas, status["replicas"], strict=True)
+    return [replica for replica, info in listed if info["is_synchronized"]]
+
+
+@asynccontextmanager
+async def _interrupt_replica(
+    context: Context, node: ReplicatedNode, replica: Replica, mode: str
+) -> AsyncIterator[None]:
+    """Stop, pause or cut off `replica` within the context. `mode` is one of `REPLICA_MODES`."""
     node.add_record("replica_outage", mode=mode, replica=replica.name)
     if mode in STOP_MODES:
         await replica.stop(signal.SIGTERM if mode == "terminate" else signal.SIGKILL)
-        if backup:
-            await replica.restore_backup(backup)
-        elif snapshot:
-            _replace_files(replica, snapshot)
-        elif mode == "empty":
-            shutil.rmtree(replica.directory / "data")
-        # A replica that returns at once competes with the takeover.
-        if returns_at_once := context.random.random() < 0.5:
-            await replica.start()
         yield
-        if not returns_at_once:
-            await replica.start()
+        await replica.start()
     elif mode == "pause":
         async with replica.keep_paused():
             yield
