@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 
+use super::contention::Contention;
+
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A thread that runs steps and I/O for this share of the time gives the steps to a thread of their own.
 const MIN_SHARE_TO_SPLIT: f64 = 0.6;
@@ -20,6 +22,8 @@ const MIN_ROW_RATE_TO_PACE: f64 = 10_000.0;
 const ROW_RATE_OF_MAX_INTERVAL: f64 = 60_000.0;
 /// Cores are scarce if a runnable thread waits for one for this share of the time.
 const MIN_WAIT_SHARE_TO_PACE: f64 = 0.2;
+/// With more idle time, the waits are the scheduler's, and pacing would only add latency.
+const MAX_IDLE_SHARE_TO_PACE: f64 = 0.15;
 /// What one sample adds to the step interval, or removes from it.
 const STEP_INTERVAL_CHANGE: Duration = Duration::from_millis(2);
 /// A message passes about a dozen steps before its handler starts.
@@ -39,16 +43,19 @@ struct ThreadTimes {
     thread: ThreadId,
     read_at: Instant,
     run_time: Duration,
-    /// The time in the kernel's run queue. A lightly loaded thread does not read it.
-    wait_time: Option<Duration>,
+    /// A lightly loaded thread does not read it.
+    contention: Option<Contention>,
 }
 
-/// The shares of `duration` for which a thread ran and waited for a core, and its rows per second.
+/// Each share is one of `duration`.
 #[derive(Clone, Copy)]
 struct Sample {
     duration: Duration,
     run_share: f64,
     wait_share: f64,
+    /// Of the cores on which the thread may run.
+    idle_share: f64,
+    /// Written rows per second.
     row_rate: f64,
 }
 
@@ -90,20 +97,30 @@ impl LoadController {
             return;
         }
         let run_share = (reading.run_time - previous.run_time).div_duration_f64(duration);
-        reading.wait_time = (row_rate > MIN_ROW_RATE_TO_PACE).then(read_wait_time).flatten();
-        let wait_time = reading.wait_time.zip(previous.wait_time).map(|(new, old)| new - old);
-        let wait_share = wait_time.unwrap_or_default().div_duration_f64(duration);
-        self.record_sample(Sample { duration, run_share, wait_share, row_rate });
+        reading.contention = (row_rate > MIN_ROW_RATE_TO_PACE).then(Contention::read).flatten();
+        let mut sample = Sample { duration, run_share, wait_share: 0.0, idle_share: 1.0, row_rate };
+        // The ticks can fall when the allowed cores change.
+        if let Some((new, old)) = reading.contention.zip(previous.contention)
+            && new.total_ticks > old.total_ticks
+        {
+            sample.wait_share = (new.wait_time - old.wait_time).div_duration_f64(duration);
+            sample.idle_share = new.idle_ticks.saturating_sub(old.idle_ticks) as f64
+                / (new.total_ticks - old.total_ticks) as f64;
+        }
+        self.record_sample(sample);
     }
 
-    fn record_sample(&mut self, Sample { duration, run_share, wait_share, row_rate }: Sample) {
+    fn record_sample(&mut self, sample: Sample) {
+        let Sample { duration, run_share, wait_share, idle_share, row_rate } = sample;
         let min_share =
             if self.needs_dedicated_thread() { MIN_SHARE_WHILE_SPLIT } else { MIN_SHARE_TO_SPLIT };
         self.split_duration = match self.has_several_cores && run_share >= min_share {
             true => MIN_SPLIT_DURATION,
             false => self.split_duration.saturating_sub(duration),
         };
-        self.step_interval = if wait_share >= MIN_WAIT_SHARE_TO_PACE {
+        let are_cores_scarce =
+            wait_share >= MIN_WAIT_SHARE_TO_PACE && idle_share <= MAX_IDLE_SHARE_TO_PACE;
+        self.step_interval = if are_cores_scarce {
             let share = (row_rate - MIN_ROW_RATE_TO_PACE)
                 / (ROW_RATE_OF_MAX_INTERVAL - MIN_ROW_RATE_TO_PACE);
             (self.step_interval + STEP_INTERVAL_CHANGE)
@@ -119,22 +136,21 @@ impl ThreadTimes {
     fn read() -> Self {
         let run_time = clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default();
         let thread = std::thread::current().id();
-        Self { thread, read_at: Instant::now(), run_time, wait_time: None }
+        Self { thread, read_at: Instant::now(), run_time, contention: None }
     }
-}
-
-/// Returns `None` on a kernel without scheduler statistics, where steps are then never paced.
-fn read_wait_time() -> Option<Duration> {
-    let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
-    statistics.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    const IDLE: Sample =
-        Sample { duration: SAMPLE_INTERVAL, run_share: 0.0, wait_share: 0.0, row_rate: 0.0 };
+    const NO_LOAD: Sample = Sample {
+        duration: SAMPLE_INTERVAL,
+        run_share: 0.0,
+        wait_share: 0.0,
+        idle_share: 0.0,
+        row_rate: 0.0,
+    };
 
     fn record_samples(load: &mut LoadController, count: usize, sample: Sample) {
         (0..count).for_each(|_| load.record_sample(sample));
@@ -146,11 +162,11 @@ mod tests {
         let phases =
             [(50, 0.5, false), (1, 0.6, true), (50, 0.3, true), (9, 0.2, true), (1, 0.2, false)];
         for (count, run_share, expected) in phases {
-            record_samples(&mut load, count, Sample { run_share, ..IDLE });
+            record_samples(&mut load, count, Sample { run_share, ..NO_LOAD });
             assert_eq!(load.needs_dedicated_thread(), expected, "{count} samples of {run_share}");
         }
         load.has_several_cores = false;
-        record_samples(&mut load, 1, Sample { run_share: 1.0, ..IDLE });
+        record_samples(&mut load, 1, Sample { run_share: 1.0, ..NO_LOAD });
         assert!(!load.needs_dedicated_thread());
     }
 
@@ -166,10 +182,12 @@ mod tests {
             (4, 0.1, 1e6, 12),
         ];
         for (count, wait_share, row_rate, expected_ms) in phases {
-            record_samples(&mut load, count, Sample { wait_share, row_rate, ..IDLE });
+            record_samples(&mut load, count, Sample { wait_share, row_rate, ..NO_LOAD });
             assert_eq!(load.step_interval(), Duration::from_millis(expected_ms));
         }
-        load.record_sample(Sample { duration: Duration::from_secs(1), ..IDLE });
+        load.record_sample(Sample { wait_share: 0.5, idle_share: 0.2, row_rate: 1e6, ..NO_LOAD });
+        assert_eq!(load.step_interval(), Duration::from_millis(10));
+        load.record_sample(Sample { duration: Duration::from_secs(1), ..NO_LOAD });
         assert_eq!(load.step_interval(), Duration::ZERO);
     }
 }

@@ -4,6 +4,7 @@
 //! therefore grow with the load. Only while cores are scarce does a step wait for further inputs.
 
 mod clock;
+mod contention;
 mod handle;
 mod load;
 mod pause_detector;
