@@ -1,7 +1,6 @@
 //! The hub's state machine: routes inputs and events to its components.
 
-use zoweave_protocol::collections::prefetch_entries;
-use zoweave_protocol::wire::{AccessFrame, BroadcastFrame, LookupFrame, RelayFrame, SessionFrame};
+use zoweave_protocol::wire::{AccessFrame, BroadcastFrame, LookupFrame};
 use zoweave_protocol::{Frame, Instant};
 use zoweave_runtime::machine::{Input, Io, LinkId, Machine, RequestId};
 
@@ -147,32 +146,11 @@ impl Components {
             Input::Frame { link, .. } if context.links.get_role(link).is_none() => {}
             Input::Frame { link, frame } => {
                 context.links.record_frame(link, context.io.now.monotonic);
-                self.prefetch_agents(context, &frame);
                 context.limit_replies(link, |context| self.handle_frame(context, link, frame))
             }
             Input::Command { request, command } => self.handle_command(context, request, command),
             Input::CommandCancelled { .. } => {}
             Input::Stop => context.emit(Event::StopRequested),
-        }
-    }
-
-    /// With many agents, nearly each of these lookups misses the CPU's caches.
-    fn prefetch_agents(&self, context: &Context, frame: &Frame) {
-        let Self { sessions, views, .. } = self;
-        match frame {
-            Frame::Relay(RelayFrame::Transfer(transfers)) => {
-                prefetch_entries(transfers, |transfer| {
-                    let header = &transfer.envelope.header;
-                    [header.sender, header.recipient].map(|agent| sessions.get_attached_link(agent))
-                })
-            }
-            Frame::Session(SessionFrame::Report { reports, .. }) => {
-                prefetch_entries(reports, |report| sessions.get_attached_link(report.agent));
-                prefetch_entries(reports, |report| {
-                    views.get_entry_summary(context.hub_id, report.agent)
-                });
-            }
-            _ => {}
         }
     }
 

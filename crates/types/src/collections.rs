@@ -10,16 +10,6 @@ use crate::Instant;
 pub type HashMap<K, V> = indexmap::IndexMap<K, V, foldhash::fast::RandomState>;
 pub type HashSet<T> = indexmap::IndexSet<T, foldhash::fast::RandomState>;
 
-/// Calls `look_up` for each of `items`, only to load what it reads into the CPU's caches.
-///
-/// In so short a loop the cache misses of several items overlap, which they cannot in the loop that
-/// then handles the items. See journal/several-cores.md.
-pub fn prefetch_entries<T, R>(items: &[T], look_up: impl Fn(&T) -> R) {
-    if items.len() > 1 {
-        items.iter().for_each(|item| _ = std::hint::black_box(look_up(item)));
-    }
-}
-
 /// A bounded map that evicts the entries that were not used recently.
 ///
 /// It keeps two generations of at most `capacity / 2` entries. A hit moves the entry to the newer

@@ -7,7 +7,6 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zoweave_protocol::collections::prefetch_entries;
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::session_log::{LoggedClaim, MAX_CLAIM_COUNT, SessionEntry};
 use zoweave_protocol::wire::feed::{
@@ -193,7 +192,6 @@ impl SessionLog {
         if batches.len() > 1 {
             reports.sort_unstable_by_key(|report| report.agent);
         }
-        prefetch_entries(&reports, |report| self.heads.get_head(report.agent));
         for reports in reports.chunk_by(|first, second| first.agent == second.agent) {
             let mut entry = Cow::Borrowed(&reports[0].entry);
             reports[1..].iter().for_each(|report| entry.to_mut().merge(report.entry.clone()));
