@@ -9,6 +9,7 @@ use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::Sessions;
+use super::epochs::SessionState;
 use crate::Context;
 use crate::witness::Witness;
 
@@ -123,7 +124,10 @@ impl Sessions {
         {
             processes.insert(agent, attachment.map(|attachment| attachment.process_id));
         }
-        let Some(attachment) = attachment.filter(|_| self.get_session(agent).is_none()) else {
+        // The node of an agent that awaits a notice asks the home hub for it.
+        let needs_login = (self.get_session(agent))
+            .is_none_or(|session| session.state == SessionState::AwaitingNotice);
+        let Some(attachment) = attachment.filter(|_| needs_login) else {
             return;
         };
         self.route_announcement(home, attachment.process_id, agent);

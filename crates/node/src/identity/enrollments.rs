@@ -28,6 +28,8 @@ pub(super) struct Enrollments {
     /// After a cold start, the home hub withholds an agent's notice until the agent has logged in there.
     queued_agents: HashSet<AgentId>,
     next_renewal_time: Instant,
+    /// These lack a notice for which something waits, so their enrollments are not paced.
+    urgent_agents: Vec<AgentId>,
     /// The first sequence number that the home hub lacks, for each enrollment to be repeated.
     missing_events: HashMap<AgentId, u32>,
 }
@@ -59,11 +61,19 @@ impl Enrollments {
     pub fn next_timeout(&self) -> Option<Instant> {
         let hubs = self.home_hubs.values().filter(|hub| !hub.waiting_agents.is_empty());
         let renewal_time = (!self.queued_agents.is_empty()).then_some(self.next_renewal_time);
-        hubs.map(|hub| hub.next_probe_time).chain(renewal_time).min()
+        let urgent_time = (!self.urgent_agents.is_empty()).then_some(Instant(0));
+        hubs.map(|hub| hub.next_probe_time).chain(renewal_time).chain(urgent_time).min()
     }
 }
 
 impl Identity {
+    /// Records that something waits for the agent's attach, which may need its home hub's notice.
+    pub(super) fn prioritize_enrollment(&mut self, id: AgentId) {
+        if self.keys.get(id).is_some() && self.sessions.record_waiting_work(id) {
+            self.enrollments.urgent_agents.push(id);
+        }
+    }
+
     /// Returns the enrollments that accompany `logins` and `resumes`, and those that are due to probe a home hub or to renew a notice.
     pub(super) fn draft_enrollments(
         &mut self,
@@ -94,6 +104,7 @@ impl Identity {
             });
             agents.extend(hub.waiting_agents.first());
         }
+        agents.append(&mut self.enrollments.urgent_agents);
         agents.extend(self.pop_due_renewals(now));
         let missing_events = std::mem::take(&mut self.enrollments.missing_events);
         agents.extend(missing_events.keys());
@@ -108,12 +119,18 @@ impl Identity {
     /// Queues `attaching_agents`, the agents with overdue notices, and all agents of a home hub with a
     /// new standby link, since that hub may have restarted.
     fn queue_renewals(&mut self, links: &Links, attaching_agents: Vec<AgentId>, now: Instant) {
-        let Enrollments { home_hubs, queued_agents, next_renewal_time, .. } = &mut self.enrollments;
+        let Enrollments { home_hubs, queued_agents, next_renewal_time, urgent_agents, .. } =
+            &mut self.enrollments;
         let was_empty = queued_agents.is_empty();
         for (home, link) in links.list_home_standby_links() {
             if home_hubs.entry(home).or_default().link.replace(link) != Some(link) {
                 let members = self.keys.iter().filter(|keys| keys.witness_group() == home);
-                queued_agents.extend(members.map(|controller| controller.id()));
+                let (waiting, others): (Vec<_>, Vec<_>) = (members.map(|keys| keys.id()))
+                    .partition(|&id| self.sessions[id].is_awaiting_notice());
+                urgent_agents
+                    .extend(waiting.iter().filter(|&&id| self.sessions[id].has_waiting_work));
+                // The queue is served from its end.
+                queued_agents.extend(others.into_iter().chain(waiting));
             }
         }
         let has_link = |&id: &AgentId| {

@@ -131,6 +131,7 @@ impl Identity {
     /// See [`Sessions::prioritize_attach`].
     pub fn prioritize_attach(&mut self, id: AgentId) {
         self.sessions.prioritize_attach(id);
+        self.prioritize_enrollment(id);
     }
 
     /// See [`Sessions::advance_version`].

@@ -62,7 +62,7 @@ impl Identity {
                 }
             }
             SessionFrame::MailWaiting(ids) => {
-                ids.into_iter().for_each(|id| sessions.prioritize_attach(id))
+                ids.into_iter().for_each(|id| self.prioritize_attach(id))
             }
             SessionFrame::Left => sessions.finish_leaving(link),
             SessionFrame::GrantLogins { purpose, max_count } => {

@@ -183,7 +183,7 @@ impl Sessions {
         (session.state, session.is_ended_by_rotation) = (State::Attached(attachment), false);
         (session.last_attachment, session.owner_proof_state) = (None, None);
         (session.priority, session.is_resumable) = (Priority::Urgent, false);
-        session.presigned_owner_proof = None;
+        (session.presigned_owner_proof, session.has_waiting_work) = (None, false);
         if may_be_behind || session.confirmed_version < session.awaited_version {
             self.request_confirmation(context, id, None, Confirmation::Immediate);
         }

@@ -69,6 +69,14 @@ impl Sessions {
         self.sweeps.ended_links.get(&link).is_some_and(|number| session.login_number <= *number)
     }
 
+    /// Returns true for the first work of an agent that awaits a notice.
+    pub fn record_waiting_work(&mut self, id: AgentId) -> bool {
+        let session = &mut self.sessions[&id];
+        session.attachment().is_none()
+            && !std::mem::replace(&mut session.has_waiting_work, true)
+            && session.is_awaiting_notice()
+    }
+
     /// Lets a deferred agent log in under the grant of its routine rotation.
     pub fn request_login_for_rotation(&mut self, id: AgentId, home: HubId) {
         if matches!(self[id].state, State::Deferred) && self.poll_rotation_grant(id, home) {

@@ -44,6 +44,8 @@ pub struct Session {
     /// The last epoch, while the agent is detached. An acting primary may lack its notice.
     pub(super) last_attachment: Option<Box<Attachment>>,
     pub(super) rotation_grant: GrantState,
+    /// Whether something has waited for the agent's next attach.
+    pub has_waiting_work: bool,
 }
 
 #[derive(Default)]

@@ -386,3 +386,23 @@ fn restored_owner_repeats_its_lost_rotations() {
     assert!(get_noticed_number(&mut simulation, &alice) > Some(2));
     assert_home_hub_is_follower(&mut simulation);
 }
+
+#[test]
+fn returning_home_hub_first_signs_the_notices_that_mail_waits_for() {
+    for is_outbound in [false, true] {
+        let (mut simulation, alice, bob) = start_with_drained_hub();
+        simulation.stop_host(HUB, StopKind::Kill);
+        simulation.submit_rotation(&alice, EMERGENCY);
+        simulation.wait_for_state(&alice, AgentState::AwaitingNotice);
+        let (sender, recipient) = if is_outbound { (&alice, &bob) } else { (&bob, &alice) };
+        simulation.send_message(sender, recipient, "waiting");
+        simulation.run_for(7 * SECOND);
+
+        simulation.start_host(HUB);
+        simulation.run_for(2 * SECOND);
+
+        let state = simulation.get_agent_info(&alice).state;
+        assert_eq!(state, AgentState::Attached, "is_outbound = {is_outbound}");
+        assert_served_during_drain(&mut simulation, &alice, &bob);
+    }
+}
