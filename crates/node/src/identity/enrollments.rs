@@ -18,7 +18,7 @@ use crate::links::Links;
 /// A rotation that can wait is signed only this soon after the home hub has completed a round.
 const EVIDENCE_LIFETIME: Duration = Duration::from_secs(2);
 
-/// Paces the enrollments of agents that have no new key.
+/// Paces the enrollments for which nothing waits.
 const RENEWAL_BATCH_SIZE: usize = 128;
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -42,6 +42,8 @@ struct HomeHub {
     /// Their rotations wait for evidence that the hub signs notices.
     waiting_agents: HashSet<AgentId>,
     next_probe_time: Instant,
+    /// The enrollments on `link` that have no reply.
+    unanswered_count: usize,
 }
 
 impl Enrollments {
@@ -69,7 +71,11 @@ impl Enrollments {
 impl Identity {
     /// Records that something waits for the agent's attach, which may need its home hub's notice.
     pub(super) fn prioritize_enrollment(&mut self, id: AgentId) {
-        if self.keys.get(id).is_some() && self.sessions.record_waiting_work(id) {
+        if self.keys.get(id).is_some()
+            && self.sessions.record_waiting_work(id)
+            && self.lacks_notice(id)
+            && self.enrollments.queued_agents.swap_remove(&id)
+        {
             self.enrollments.urgent_agents.push(id);
         }
     }
@@ -82,16 +88,12 @@ impl Identity {
         logins: &[LoginDraft],
         resumes: &[(AgentId, LinkId)],
     ) -> Vec<LoginDraft> {
-        let lacks_notice = |&id: &AgentId| {
-            !self.keys[id].is_tip_acknowledged() || self.sessions[id].is_awaiting_notice()
-        };
         let attaches = logins.iter().filter(|login| login.is_attach());
-        let (mut agents, noticed_agents): (Vec<_>, _) = attaches
-            .map(|login| login.id)
-            .chain(resumes.iter().map(|(id, _)| *id))
-            .partition(lacks_notice);
+        let (mut agents, paced_agents): (Vec<_>, _) =
+            (attaches.map(|login| login.id).chain(resumes.iter().map(|(id, _)| *id)))
+                .partition(|&id| self.lacks_notice(id) && !self.can_delay_notice(context, id));
         let now = context.io.now.monotonic;
-        self.queue_renewals(links, noticed_agents, now);
+        self.queue_renewals(links, paced_agents, now);
         for (&home, hub) in &mut self.enrollments.home_hubs {
             if hub.waiting_agents.is_empty() || now < hub.next_probe_time {
                 continue;
@@ -111,28 +113,48 @@ impl Identity {
         let draft_enrollment = |id| {
             let controller = self.keys.get(id)?;
             let link = links.get_home_standby_link(controller.witness_group())?;
+            let hub = self.enrollments.home_hubs.entry(controller.witness_group()).or_default();
+            hub.unanswered_count += 1;
             Some(LoginDraft::for_enrollment(link, controller, missing_events.get(&id).copied()))
         };
         agents.into_iter().filter_map(draft_enrollment).collect()
     }
 
+    fn lacks_notice(&self, id: AgentId) -> bool {
+        !self.keys[id].is_tip_acknowledged() || self.sessions[id].is_awaiting_notice()
+    }
+
+    /// Whether the home hub is behind, and nothing waits for the notice. The call of an emergency
+    /// rotation ends once the group stores the event.
+    fn can_delay_notice(&self, context: &Context, id: AgentId) -> bool {
+        let (controller, session) = (&self.keys[id], &self.sessions[id]);
+        (self.enrollments.home_hubs.get(&controller.witness_group()))
+            .is_some_and(|hub| hub.unanswered_count >= RENEWAL_BATCH_SIZE)
+            && !session.has_waiting_work
+            && (session.is_awaiting_notice()
+                || controller.has_unacknowledged_emergency(&context.io.store))
+    }
+
     /// Queues `attaching_agents`, the agents with overdue notices, and all agents of a home hub with a
     /// new standby link, since that hub may have restarted.
     fn queue_renewals(&mut self, links: &Links, attaching_agents: Vec<AgentId>, now: Instant) {
-        let Enrollments { home_hubs, queued_agents, next_renewal_time, urgent_agents, .. } =
-            &mut self.enrollments;
-        let was_empty = queued_agents.is_empty();
+        let was_empty = self.enrollments.queued_agents.is_empty();
         for (home, link) in links.list_home_standby_links() {
-            if home_hubs.entry(home).or_default().link.replace(link) != Some(link) {
-                let members = self.keys.iter().filter(|keys| keys.witness_group() == home);
-                let (waiting, others): (Vec<_>, Vec<_>) = (members.map(|keys| keys.id()))
-                    .partition(|&id| self.sessions[id].is_awaiting_notice());
-                urgent_agents
-                    .extend(waiting.iter().filter(|&&id| self.sessions[id].has_waiting_work));
-                // The queue is served from its end.
-                queued_agents.extend(others.into_iter().chain(waiting));
+            let hub = self.enrollments.home_hubs.entry(home).or_default();
+            if hub.link.replace(link) == Some(link) {
+                continue;
             }
+            hub.unanswered_count = 0;
+            let members = self.keys.iter().filter(|keys| keys.witness_group() == home);
+            let (unnoticed, noticed): (Vec<_>, Vec<_>) =
+                members.map(|keys| keys.id()).partition(|&id| self.lacks_notice(id));
+            let (urgent, idle): (Vec<_>, Vec<_>) =
+                unnoticed.into_iter().partition(|&id| self.sessions[id].has_waiting_work);
+            self.enrollments.urgent_agents.extend(urgent);
+            // The queue is served from its end.
+            self.enrollments.queued_agents.extend(noticed.into_iter().chain(idle));
         }
+        let Enrollments { queued_agents, next_renewal_time, .. } = &mut self.enrollments;
         let has_link = |&id: &AgentId| {
             self.keys.get(id).is_some_and(|controller| {
                 links.get_home_standby_link(controller.witness_group()).is_some()
@@ -155,7 +177,7 @@ impl Identity {
         // An acting primary holds the login of an agent that its group has lost.
         let is_active = |&id: &AgentId| {
             self.keys.get(id).is_some()
-                && (self.sessions[id].attachment().is_some() || self.sessions[id].is_logging_in())
+                && (self.sessions[id].is_cleared() || self.sessions[id].is_logging_in())
         };
         // A reply shortens this delay.
         *next_renewal_time = now + LOGIN_RETRY_DELAY;
@@ -185,8 +207,9 @@ impl Identity {
                 missing_events.insert(reply.agent, first_sequence_number);
             }
         }
+        let hub = self.enrollments.home_hubs.entry(home).or_default();
+        hub.unanswered_count = hub.unanswered_count.saturating_sub(replies.len());
         if replies.iter().any(|reply| reply.verdict == Verdict::Available) {
-            let hub = self.enrollments.home_hubs.entry(home).or_default();
             (hub.signs_until, hub.next_probe_time) =
                 (context.io.now.monotonic + EVIDENCE_LIFETIME, Instant(0));
             hub.waiting_agents.drain(..).for_each(|id| self.sessions.schedule(id));

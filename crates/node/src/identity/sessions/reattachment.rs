@@ -69,12 +69,10 @@ impl Sessions {
         self.sweeps.ended_links.get(&link).is_some_and(|number| session.login_number <= *number)
     }
 
-    /// Returns true for the first work of an agent that awaits a notice.
+    /// Returns true for the first work since the agent was last attached.
     pub fn record_waiting_work(&mut self, id: AgentId) -> bool {
         let session = &mut self.sessions[&id];
-        session.attachment().is_none()
-            && !std::mem::replace(&mut session.has_waiting_work, true)
-            && session.is_awaiting_notice()
+        session.attachment().is_none() && !std::mem::replace(&mut session.has_waiting_work, true)
     }
 
     /// Lets a deferred agent log in under the grant of its routine rotation.
@@ -109,6 +107,7 @@ impl Sessions {
         let (id, session) = (controller.id(), &mut self.sessions[&controller.id()]);
         let is_idle = (session.attachment().is_some()
             || session.is_changing_link
+            || session.is_awaiting_notice() && !session.has_waiting_work
             || session.is_logging_in() && session.priority == Priority::Granted)
             && !controller.has_urgent_rotation();
         session.obstacle = None;
