@@ -84,6 +84,10 @@ define_rules! {
     EntryFromBeforeMoveIsIgnored,
     CompleteReportHasImports,
     EntryPrecedesAttachRound,
+    CommitAwaitsStandbys,
+    RemovalIsConfirmed,
+    RestartAwaitsEveryMember,
+    HighestCommitWins,
 }
 
 thread_local! {

@@ -17,6 +17,8 @@ mod monitor;
 mod network;
 mod process;
 pub mod random;
+mod replica_monitor;
+mod replica_secrets;
 mod simulation;
 mod world;
 

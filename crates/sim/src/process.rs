@@ -5,6 +5,9 @@ use std::fmt::Debug;
 use std::time::Duration;
 
 use rand::RngExt;
+use zoweave_hub::Hub;
+use zoweave_node::Node;
+use zoweave_node::replication::{ReplicaState, StoreDisposal};
 use zoweave_protocol::{Instant, Now, PublicKey, Timestamp};
 use zoweave_runtime::alerts::AlertLog;
 use zoweave_runtime::driver::{
@@ -61,13 +64,27 @@ pub enum StopKind {
 pub(crate) struct Process<M: Machine> {
     host: Host,
     /// What the process proves on the links that it dials.
-    key: Option<PublicKey>,
+    pub key: Option<PublicKey>,
     pub config: M::Config,
     hardware: Hardware,
     run: Option<Run<M>>,
     next_event_time: Option<Instant>,
     /// Replies that the caller has yet to take. `None` stands for a process that stopped first.
     pub replies: Vec<(RequestId, Option<M::Reply>)>,
+}
+
+pub(crate) trait SimulatedMachine: Machine<Command: Debug, Reply: Debug> {
+    fn get_replica_state(&self) -> Option<ReplicaState> {
+        None
+    }
+}
+
+impl SimulatedMachine for Hub {}
+
+impl SimulatedMachine for Node {
+    fn get_replica_state(&self) -> Option<ReplicaState> {
+        self.get_replica_state()
+    }
 }
 
 /// What outlives a process.
@@ -99,6 +116,7 @@ struct Run<M: Machine> {
     /// The running worker tasks, in the order of their completion.
     work_items: VecDeque<(Instant, WorkItem)>,
     next_alert_number: u64,
+    is_active_replica: bool,
 }
 
 /// The operations that are the same for hubs and nodes.
@@ -117,7 +135,7 @@ pub(crate) trait Control {
     fn handle_event(&mut self, world: &mut World);
 }
 
-impl<M: Machine<Command: Debug, Reply: Debug>> Process<M> {
+impl<M: SimulatedMachine> Process<M> {
     pub fn new(host: Host, key: Option<PublicKey>, config: M::Config) -> Self {
         let hardware = Hardware::default();
         Self { host, key, config, hardware, run: None, next_event_time: None, replies: Vec::new() }
@@ -161,11 +179,24 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Process<M> {
 
     fn finish_step(&mut self, world: &mut World, step: Step<M::Reply>) {
         let Some(run) = &mut self.run else { return };
+        let state = run.runner.machine().get_replica_state();
+        if let (Host::Node(replica), Some(ReplicaState { is_active: true, .. })) =
+            (self.host, state)
+            && !std::mem::replace(&mut run.is_active_replica, true)
+        {
+            world.record_activation(replica, &run.runner.io().store);
+        }
         if let Some(batch) = step.batch {
             self.hardware.max_step_write_count =
                 self.hardware.max_step_write_count.max(batch.write_count());
             self.hardware.disk.write_batch(batch);
-            run.record_new_alerts(world, self.host);
+            match state.is_none() || run.is_active_replica {
+                true => run.record_new_alerts(world, self.host),
+                // The active replica has raised them.
+                false => {
+                    run.next_alert_number = AlertLog::load(&run.runner.io().store).next_number()
+                }
+            }
         }
         assert!(run.runner.io().store.error().is_none(), "{:?} cannot read its store", self.host);
         for item in run.runner.io_mut().workers.take_started_items() {
@@ -261,7 +292,7 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Process<M> {
     }
 }
 
-impl<M: Machine<Command: Debug, Reply: Debug>> Control for Process<M> {
+impl<M: SimulatedMachine> Control for Process<M> {
     fn hardware(&mut self) -> &mut Hardware {
         &mut self.hardware
     }
@@ -294,6 +325,7 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Control for Process<M> {
             maintenance_deadline: self.hardware.disk.has_real_store().then_some(world.now),
             work_items: VecDeque::new(),
             next_alert_number,
+            is_active_replica: false,
         });
         self.finish_step(world, step);
         self.schedule_next_event(world);
@@ -387,6 +419,15 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Control for Process<M> {
             && (runner.is_stopped() || *deadline <= world.now)
         {
             self.end_run(world, StopKind::Graceful);
+        }
+        if let Some(state) = self.runner().and_then(|runner| runner.machine().get_replica_state())
+            && let Some(disposal) = state.exit
+        {
+            self.end_run(world, StopKind::Graceful);
+            if disposal != StoreDisposal::Reuse {
+                self.hardware.disk.restore(Snapshot::default());
+            }
+            self.start(world);
         }
         self.schedule_next_event(world);
     }

@@ -8,18 +8,20 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use zoweave_protocol::{Frame, Instant, PublicKey, Timestamp};
-use zoweave_runtime::LinkId;
 use zoweave_runtime::machine::Transit;
 use zoweave_runtime::machine::Workers;
 use zoweave_runtime::scheduling::Cost;
 use zoweave_runtime::store::Snapshot;
+use zoweave_runtime::{LinkId, Store};
 
+use crate::StopKind;
 use crate::disk_monitor::DiskMonitor;
 use crate::history::{History, Observation};
 use crate::invariant_monitor::InvariantMonitor;
 use crate::log_monitor::LogFact;
 use crate::monitor::FrameMonitor;
 use crate::network::Network;
+use crate::replica_monitor::ReplicaMonitor;
 
 /// The wall clock at the start of every simulation: 2030-01-01.
 pub(crate) const START_TIME: Timestamp = Timestamp(1_893_456_000_000);
@@ -77,6 +79,7 @@ pub(crate) struct World {
     pub monitor: FrameMonitor,
     invariant_monitors: BTreeMap<usize, InvariantMonitor>,
     disk_monitors: BTreeMap<usize, DiskMonitor>,
+    pub replicas: ReplicaMonitor,
     pub history: History,
     pub is_tracing: bool,
 }
@@ -91,6 +94,7 @@ impl World {
             monitor: FrameMonitor::default(),
             invariant_monitors: BTreeMap::new(),
             disk_monitors: BTreeMap::new(),
+            replicas: ReplicaMonitor::default(),
             history: History::default(),
             is_tracing: std::env::var_os("ZOWEAVE_SIM_TRACE").is_some(),
         }
@@ -127,6 +131,7 @@ impl World {
     pub fn send_frame(&mut self, host: Host, link: LinkId, frame: Frame) {
         let Some(path) = self.network.get_path(host, link) else { return };
         self.print_trace(format_args!("{host:?} -> {:?} link {link}: {frame:?}", path.receiver));
+        self.replicas.inspect_frame(path, &frame);
         let mut observations = Vec::new();
         self.monitor
             .inspect_frame((self.now, path), &frame, |observation| observations.push(observation));
@@ -173,7 +178,22 @@ impl World {
             self.invariant_monitors.remove(&hub);
         }
         self.print_trace(format_args!("** {observation:?}"));
-        self.history.append_record(self.now, observation);
+        if let Some(observation) = self.replicas.merge_replicas(observation) {
+            self.history.append_record(self.now, observation);
+        }
+    }
+
+    /// Records that `replica` has started its node's agents on `store`.
+    pub fn record_activation(&mut self, replica: usize, store: &Store) {
+        self.print_trace(format_args!("** replica {replica} is active"));
+        let host = Host::Node(self.replicas.get_owner(replica));
+        for observation in [
+            Observation::Stopped { host, kind: StopKind::Kill },
+            Observation::ClaimsLoaded { claims: zoweave_node::read_claims(store) },
+            Observation::Started { host },
+        ] {
+            self.history.append_record(self.now, observation);
+        }
     }
 
     pub fn print_trace(&self, message: fmt::Arguments<'_>) {

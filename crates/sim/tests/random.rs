@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use zoweave_protocol::mutation::Rule;
 use zoweave_sim::random::{
-    FIRST_DRAIN_SEED, FIRST_FILE_SEED, FIRST_QUORUM_SEED, FIRST_SCENARIO_SEED, Sweep, SweepReport,
-    run_seed,
+    FIRST_DRAIN_SEED, FIRST_FILE_SEED, FIRST_QUORUM_SEED, FIRST_REPLICA_SEED, FIRST_SCENARIO_SEED,
+    Sweep, SweepReport, run_seed,
 };
 
 fn run_sweep(seeds: Range<u64>, removed_rule: Option<Rule>) -> SweepReport {
@@ -62,9 +62,14 @@ fn promises_hold_for_files() {
 }
 
 #[test]
+fn nothing_fails_while_one_replica_keeps_its_disk() {
+    assert_eq!(run_sweep(FIRST_REPLICA_SEED..FIRST_REPLICA_SEED + 300, None).failures, []);
+}
+
+#[test]
 fn seed_determines_the_history() {
     let format_history = |seed| format!("{:?}", run_seed(seed, None).0.history());
-    for seed in 0..20 {
+    for seed in (0..20).chain([FIRST_REPLICA_SEED]) {
         let replay = std::thread::spawn(move || format_history(seed));
         assert!(format_history(seed) == replay.join().unwrap(), "seed {seed} does not replay");
     }

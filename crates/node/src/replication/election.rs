@@ -1,6 +1,7 @@
 //! Decides whether a replica that is not active may ask for the next term.
 
 use zoweave_client::types::{ApiError, ErrorCode};
+use zoweave_protocol::mutation::{Rule, is_removed};
 use zoweave_protocol::register::{
     ChangeKind, Member, MemberId, Register, RegisterChange, ReplicaProcess,
 };
@@ -28,11 +29,13 @@ pub(super) fn check_restart(
 ) -> Result<(), RestartObstacle> {
     for &Member { key, .. } in register.members.iter().filter(|member| member.key != own_key) {
         let status = (peers.get_peer(key).and_then(|peer| peer.status))
-            .filter(|status| (status.term, status.revision) == (register.term, register.revision))
-            .ok_or(RestartObstacle::AbsentMember(key))?;
-        match status.role {
-            PeerRole::Waiting { last_commit: other } if other <= Some(last_commit) => {}
-            _ => return Err(RestartObstacle::BetterMember(key)),
+            .filter(|status| (status.term, status.revision) == (register.term, register.revision));
+        match status.map(|status| status.role) {
+            None if is_removed(Rule::RestartAwaitsEveryMember) => {}
+            None => return Err(RestartObstacle::AbsentMember(key)),
+            Some(PeerRole::Waiting { last_commit: other })
+                if other <= Some(last_commit) || is_removed(Rule::HighestCommitWins) => {}
+            Some(_) => return Err(RestartObstacle::BetterMember(key)),
         }
     }
     Ok(())

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use zoweave_protocol::Instant;
+use zoweave_protocol::mutation::{Rule, is_removed};
 use zoweave_protocol::register::MemberId;
 use zoweave_protocol::wire::replica::{RecordKind, RecordPart};
 use zoweave_protocol::wire::{EarlyFrame, ReplicaFrame};
@@ -92,7 +93,11 @@ impl Follower {
 
     /// Returns the highest commit that this replica does not hold back.
     pub fn get_replicated_commit(&self) -> CommitNumber {
-        let mut records = self.unacknowledged.iter().take_while(|_| self.is_awaited());
+        let is_suspected = matches!(self.standing, Standing::Awaited { is_suspected: true, .. });
+        let is_ignored = is_removed(Rule::CommitAwaitsStandbys)
+            || (is_suspected && is_removed(Rule::RemovalIsConfirmed));
+        let mut records =
+            self.unacknowledged.iter().take_while(|_| self.is_awaited() && !is_ignored);
         records.find_map(|record| record.commit).map_or(CommitNumber::MAX, |commit| commit - 1)
     }
 

@@ -19,7 +19,7 @@ impl Check<'_> for AlertCheck {
             _ if is_group_restore_alert(alert) => {
                 matches!(host, Host::Hub(hub) if model.may_report_group_restore(hub))
             }
-            (AlertKind::ColdStart, _) => model.get_host(host).start_count > 1,
+            (AlertKind::ColdStart | AlertKind::Takeover, _) => model.get_host(host).start_count > 1,
             (AlertKind::HubRestored, _) => model.get_host(host).restore_index > 0,
             (
                 AlertKind::NoSpareCosigner

@@ -50,6 +50,7 @@ pub(crate) enum FilterKey {
     Copies,
     MemberState,
     NodeFrames,
+    ReplicaFrames,
     ClaimFlood,
     EnvelopeTampering(Host),
     RecordTampering(Host),
@@ -131,7 +132,8 @@ pub(crate) struct Arrival {
 
 #[derive(Default)]
 pub(crate) struct Network {
-    hub_keys: Vec<PublicKey>,
+    /// The hubs and the replicas.
+    server_keys: BTreeMap<Host, PublicKey>,
     ends: BTreeMap<EndId, End>,
     open_ends: BTreeMap<(Host, LinkId), EndId>,
     connection_count: u64,
@@ -186,7 +188,11 @@ impl Packet {
 
 impl Network {
     pub fn new(hub_keys: Vec<PublicKey>) -> Self {
-        Self { hub_keys, ..Self::default() }
+        Self { server_keys: (0..).map(Host::Hub).zip(hub_keys).collect(), ..Self::default() }
+    }
+
+    pub fn add_server(&mut self, host: Host, key: PublicKey) {
+        self.server_keys.insert(host, key);
     }
 
     /// Returns `None` if `link` is closed.
@@ -216,8 +222,8 @@ impl Network {
         own_key: Option<PublicKey>,
         (now, latency): (Instant, Duration),
     ) -> EndId {
-        let hub = self.hub_keys.iter().position(|key| *key == hub_key);
-        let hub = Host::Hub(hub.expect("a process dials only hubs of the federation"));
+        let server = self.server_keys.iter().find(|(_, key)| **key == hub_key);
+        let hub = *server.expect("a process dials only hubs of the federation, and replicas").0;
         let end = EndId(self.connection_count * 2);
         self.connection_count += 1;
         let distance_delay = self.get_distance_delay(host, hub);
@@ -259,10 +265,9 @@ impl Network {
             self.close_end(id, None);
             return self.enqueue_packet(id.peer(), Packet::Refusal, arrival);
         };
-        let Host::Hub(hub) = end.host else { unreachable!("only hubs are dialed") };
         end.state = EndState::Open(link);
         self.open_ends.insert((end.host, link), id);
-        let (peer_key, binding) = (Some(self.hub_keys[hub]), id.compute_binding());
+        let (peer_key, binding) = (Some(self.server_keys[&end.host]), id.compute_binding());
         self.enqueue_packet(id.peer(), Packet::Open { peer_key, binding }, arrival);
     }
 

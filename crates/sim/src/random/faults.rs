@@ -23,6 +23,7 @@ pub(super) enum Repair {
     Unblock(Vec<(Host, Host)>),
     ResetClock(Host),
     FreeDisk(Host),
+    ResetSyncDelay(Host),
     ReturnSecrets(usize, Vec<RotationSecret>),
     ResumeConsumer(usize),
     SetAccessRule(usize, AccessRule),
@@ -297,6 +298,7 @@ impl Driver {
                 }
             }
             Repair::ResetClock(host) => simulation.set_clock_offset(host, 0),
+            Repair::ResetSyncDelay(host) => simulation.set_sync_delay(host, Duration::ZERO),
             Repair::FreeDisk(host) => simulation.set_disk_full(host, false),
             Repair::ReturnSecrets(node, secrets) => {
                 for secret in &secrets {
@@ -440,14 +442,14 @@ impl Driver {
     }
 
     /// What a process sent just before its crash may not have left its buffers.
-    fn maybe_lose_sent_frames(&mut self, host: Host) {
+    pub(super) fn maybe_lose_sent_frames(&mut self, host: Host) {
         let probability = self.choose_item(&[0.0, 0.5, 1.0]);
         for peer in self.simulation.hosts().filter(|_| self.rng.random_bool(probability)) {
             self.simulation.reset_links(peer, host);
         }
     }
 
-    fn schedule_start(&mut self, host: Host, min_length: u32) {
+    pub(super) fn schedule_start(&mut self, host: Host, min_length: u32) {
         self.repairs
             .retain(|(_, repair)| !matches!(repair, Repair::Start(other) if *other == host));
         self.schedule_repair(min_length, Repair::Start(host));

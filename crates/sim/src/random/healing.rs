@@ -42,6 +42,13 @@ impl Driver {
         // Backoff intervals grow with the length of an outage.
         let timeout = PROGRESS_TIMEOUT + self.simulation.now().duration_since(Default::default());
 
+        if self.has_replicas() {
+            // A delayed frame or sync can still cause a takeover, which would interrupt the calls below.
+            self.simulation.run_for(LINK_TIMEOUT);
+            self.require_within(timeout, Property::Progress, |driver| {
+                driver.simulation.check_replicas()
+            })?;
+        }
         self.require_within(timeout, Property::P5, Self::check_evidence)?;
         self.require_within(timeout, Property::Progress, Self::check_agents)?;
         // A restore can bring a removed rule back. An emptied node refuses this until it has its agents.
@@ -51,6 +58,9 @@ impl Driver {
             self.simulation.wait_for_reply(request);
         }
         self.require_within(timeout, Property::Progress, Self::check_outcomes)?;
+        if self.has_replicas() {
+            self.check_nothing_failed().map_err(|detail| (Property::P4, detail))?;
+        }
         self.exchange_new_messages(timeout, MAX_EXCHANGE_COUNT)?;
         self.require_within(timeout, Property::P3, Self::check_tasks)?;
         self.check_deadlines().map_err(|detail| (Property::P3, detail))?;

@@ -14,6 +14,7 @@ mod frame_loss;
 mod healing;
 mod profile;
 mod quorum_faults;
+mod replica_faults;
 mod scenarios;
 mod sweep;
 mod view_faults;
@@ -36,8 +37,9 @@ use self::dishonest_home::DishonestHome;
 use self::faults::Repair;
 use self::frame_loss::FrameLoss;
 use self::profile::{Action, Profile, Trigger, Wait};
+use self::scenarios::Scenario;
 pub use self::scenarios::{
-    FIRST_DRAIN_SEED, FIRST_FILE_SEED, FIRST_QUORUM_SEED, FIRST_SCENARIO_SEED,
+    FIRST_DRAIN_SEED, FIRST_FILE_SEED, FIRST_QUORUM_SEED, FIRST_REPLICA_SEED, FIRST_SCENARIO_SEED,
 };
 pub use self::sweep::{Sweep, SweepReport};
 use crate::checker::{Model, Property, Violation, check_records};
@@ -123,6 +125,9 @@ impl Driver {
         rng.set_stream(1);
         let profile = Profile::draw(&mut rng, seed);
         let mut simulation = Simulation::new(profile.options.clone());
+        if profile.scenario == Some(Scenario::Replicas) {
+            replica_faults::add_standbys(&mut simulation, seed);
+        }
         for host in simulation.hosts().filter(|_| seed.is_multiple_of(REAL_STORE_SEED_INTERVAL)) {
             simulation.disk_mut(host).use_real_store(rng.random(), u64::MAX);
         }
@@ -212,6 +217,7 @@ impl Driver {
             config.inbox_capacity = self.profile.inbox_capacity;
         }
         self.simulation.start_stopped_hosts();
+        self.simulation.wait_for_replicas();
         self.drain_first_hub();
         if self.profile.has_initial_lag {
             self.overload_cosigner();

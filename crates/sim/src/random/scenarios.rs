@@ -24,6 +24,8 @@ pub const FIRST_DRAIN_SEED: u64 = 3 * FIRST_SCENARIO_SEED;
 
 /// The seeds from this one on send files. Every other one takes a scenario.
 pub const FIRST_FILE_SEED: u64 = 9 * FIRST_SCENARIO_SEED;
+/// The seeds from this one on take [`Scenario::Replicas`].
+pub const FIRST_REPLICA_SEED: u64 = 8 * FIRST_SCENARIO_SEED;
 
 const SHORT_TTL: Duration = Duration::from_secs(60);
 const LONG_WAIT: Duration = Duration::from_secs(200);
@@ -51,6 +53,8 @@ pub(super) enum Scenario {
     HeldMail,
     /// Rollbacks of a minority around installs, copies and view changes.
     Quorum,
+    /// Nodes with standbys, of which one always keeps its disk.
+    Replicas,
 }
 
 macro_rules! list_actions {
@@ -74,6 +78,8 @@ impl Scenario {
     pub fn from_seed(seed: u64) -> Option<Self> {
         if let Some(number) = seed.checked_sub(FIRST_FILE_SEED) {
             return Self::from_seed(FIRST_SCENARIO_SEED + number / 2).filter(|_| number % 2 == 1);
+        } else if seed >= FIRST_REPLICA_SEED {
+            return Some(Self::Replicas);
         } else if seed >= FIRST_DRAIN_SEED {
             return None;
         } else if seed >= FIRST_QUORUM_SEED {
@@ -123,6 +129,13 @@ impl Scenario {
                 open_task 40, update_task 40, rotate_routinely 50, rotate_in_emergency 15, stop_node 60,
                 undo_restore 30, restore_node 30, move_agent 20, force_failover 30, exhaust_attempts 20
             ),
+            Self::Replicas => list_actions!(
+                send_message 100, wait_for_takeover 100, open_task 60, update_task 60, stop_replica 80,
+                stop_all_replicas 30, pause_replica 50, partition_replica 50, cut_replica_links 30,
+                stall_replica_disk 25, wipe_replica 60, roll_back_replica 60, hold_replica_frames 50,
+                rotate_routinely 30, replace_secret_routinely 25, hold_handlers 25, stop_view_hubs 30,
+                partition_view 20, roll_back_member 20, delay_frames 30
+            ),
             Self::Quorum => list_actions!(
                 send_message 100, withhold_batches 80, roll_back_member 70, roll_back_minority 50,
                 wipe_member 40, restart_member 70, prolong_copies 40, interrupt_copy 30, hold_view_requests 50,
@@ -140,7 +153,7 @@ impl Scenario {
             Self::DisjointGroups => assign_disjoint_groups(options),
             Self::CommandsDuringFailover => options.hub_count = options.hub_count.max(4),
             Self::Quorum => assign_areas(options),
-            Self::ReusedKeys | Self::Refusals | Self::HeldMail => {}
+            Self::ReusedKeys | Self::Refusals | Self::HeldMail | Self::Replicas => {}
         }
         options.settings = Settings::new(overrides).expect("the overrides are within their limits");
     }

@@ -218,7 +218,8 @@ impl Driver {
             // From 66 s to 6 days.
             return self.rng.random_ratio(5, 6).then(|| 1 << self.rng.random_range(16..30));
         }
-        self.rng.random_ratio(1, 6).then(|| 1 << self.rng.random_range(2..16))
+        (self.rng.random_ratio(1, 6) && !self.has_replicas())
+            .then(|| 1 << self.rng.random_range(2..16))
     }
 
     /// Every seventh payload is large enough for the background lane. With a file seed, every

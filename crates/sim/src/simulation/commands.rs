@@ -49,8 +49,10 @@ impl Simulation {
         }
         self.request_count += 1;
         let request = RequestId(self.request_count);
-        self.nodes[node].process.submit_command(&mut self.world, request, command);
-        self.run_application(node);
+        let is_for_replica = matches!(command, Command::Replica(_));
+        let replica = if is_for_replica { node } else { self.get_selected_replica(node) };
+        self.nodes[replica].process.submit_command(&mut self.world, request, command);
+        self.run_application(replica);
         request
     }
 

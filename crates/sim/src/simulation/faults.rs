@@ -10,7 +10,7 @@ use zoweave_protocol::wire::feed::FeedRequest;
 use zoweave_protocol::wire::view::{ViewBody, ViewRequest};
 use zoweave_protocol::wire::{SessionFrame, ViewFrame};
 
-use super::{NodeHost, Simulation};
+use super::Simulation;
 use crate::application::{Call, Consumer};
 use crate::network::FilterKey;
 use crate::process::Control;
@@ -36,7 +36,10 @@ impl Simulation {
         } else {
             Observation::ClaimsLoaded { claims: zoweave_node::read_claims(&store) }
         };
-        self.world.record_observation(observation);
+        // A replica's claims count once it becomes active.
+        if !matches!(host, Host::Node(node) if self.world.replicas.owners.contains_key(&node)) {
+            self.world.record_observation(observation);
+        }
         self.control_host(host, |process, world| process.start(world));
     }
 
@@ -391,11 +394,13 @@ impl Simulation {
         self.run_application(node);
     }
 
-    fn cancel_calls(&mut self, node: usize, is_selected: impl Fn(&Call) -> bool) {
-        let NodeHost { process, application, .. } = &mut self.nodes[node];
-        let calls = application.open_calls.extract_if(.., |_, call| is_selected(call));
+    pub(super) fn cancel_calls(&mut self, node: usize, is_selected: impl Fn(&Call) -> bool) {
+        let replica = self.get_selected_replica(node);
+        let calls =
+            self.nodes[node].application.open_calls.extract_if(.., |_, call| is_selected(call));
         for (request, call) in calls.collect::<Vec<_>>() {
-            process.cancel_command(&mut self.world, request);
+            self.nodes[replica].process.cancel_command(&mut self.world, request);
+            let application = &mut self.nodes[node].application;
             application.handle_reply(&mut self.world, &mut self.messages, call, None);
         }
     }

@@ -2,6 +2,7 @@
 
 mod commands;
 mod faults;
+mod replicas;
 mod unauthenticated;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +24,7 @@ use zoweave_runtime::machine::Runner;
 use zoweave_runtime::{LinkId, RequestId};
 
 pub use self::commands::Agent;
+use self::replicas::ReplicaSet;
 pub use self::unauthenticated::UnauthenticatedLink;
 use crate::application::files::generate_content;
 use crate::application::{Application, Messages};
@@ -63,6 +65,8 @@ pub struct Simulation {
     settings: Settings,
     hubs: Vec<Process<Hub>>,
     nodes: Vec<NodeHost>,
+    /// By the index of the node's first replica.
+    replica_sets: BTreeMap<usize, ReplicaSet>,
     messages: Messages,
     unauthenticated_links: BTreeMap<LinkId, UnauthenticatedLink>,
     request_count: u64,
@@ -125,6 +129,7 @@ impl Simulation {
             federation,
             settings,
             nodes: Vec::new(),
+            replica_sets: BTreeMap::new(),
             messages: Messages::default(),
             unauthenticated_links: BTreeMap::new(),
             request_count: 0,
@@ -289,9 +294,12 @@ impl Simulation {
         }
         for (node, NodeHost { process, application, .. }) in self.nodes.iter().enumerate() {
             consider(process.next_event_time(), EventSource::Process(Host::Node(node)));
-            if process.is_running() {
+            if self.nodes[self.get_selected_replica(node)].process.is_running() {
                 consider(application.next_event_time(), EventSource::Application(node));
             }
+        }
+        for (&node, set) in &self.replica_sets {
+            consider(set.switch_time, EventSource::Application(node));
         }
         next
     }
@@ -356,21 +364,24 @@ impl Simulation {
         }
     }
 
-    fn run_application(&mut self, node: usize) {
-        let NodeHost { process, application, .. } = &mut self.nodes[node];
-        for (request, reply) in std::mem::take(&mut process.replies) {
+    /// `replica` is the process that may have new replies.
+    fn run_application(&mut self, replica: usize) {
+        let node = self.world.replicas.get_owner(replica);
+        for (request, reply) in std::mem::take(&mut self.nodes[replica].process.replies) {
             if let Some(zoweave_node::Reply::Events(response)) = &reply
                 && response.events.iter().any(|event| {
                     matches!(event.data, EventData::PinAdvanced { .. } | EventData::Rotation { .. })
                 })
             {
-                let claims = read_claims(&process.hardware().disk.take_snapshot().open_store());
+                let snapshot = self.nodes[replica].process.hardware().disk.take_snapshot();
+                let claims = read_claims(&snapshot.open_store());
                 self.world.record_observation(Observation::ClaimsHeld { claims });
             }
             if let Some(zoweave_node::Reply::Polled(response)) = &reply {
                 for file in response.messages.iter().filter_map(|message| message.payload.to_file())
                 {
-                    let store = process.hardware().disk.take_snapshot().open_store();
+                    let store =
+                        self.nodes[replica].process.hardware().disk.take_snapshot().open_store();
                     let copies = read_files(&store, file.sha256);
                     let expected = generate_content(&file.name, file.size_bytes as usize);
                     assert!(!copies.is_empty(), "{file:?} was offered before it was durable");
@@ -380,6 +391,7 @@ impl Simulation {
                     );
                 }
             }
+            let application = &mut self.nodes[node].application;
             match application.open_calls.remove(&request) {
                 Some(call) => {
                     application.handle_reply(&mut self.world, &mut self.messages, call, reply);
@@ -387,13 +399,17 @@ impl Simulation {
                 None => drop(self.node_replies.insert(request, reply)),
             }
         }
-        if !process.is_running() {
+        self.follow_active_replica(node);
+        let selected = self.get_selected_replica(node);
+        if !self.nodes[selected].process.is_running() {
             return;
         }
+        let application = &mut self.nodes[node].application;
         for (call, command) in application.take_due_calls(self.world.now, &mut self.messages) {
             self.request_count += 1;
-            application.open_calls.insert(RequestId(self.request_count), call);
-            process.submit_command(&mut self.world, RequestId(self.request_count), command);
+            let request = RequestId(self.request_count);
+            self.nodes[node].application.open_calls.insert(request, call);
+            self.nodes[selected].process.submit_command(&mut self.world, request, command);
         }
     }
 

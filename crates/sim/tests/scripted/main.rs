@@ -22,6 +22,7 @@ mod placement;
 mod quorum_log;
 mod register;
 mod relay;
+mod replicas;
 mod rollbacks;
 mod round_trips;
 mod session_log;
