@@ -77,6 +77,13 @@ pub struct FileJournal {
     read_offset: Mutex<u64>,
 }
 
+impl MemoryJournal {
+    /// Replaces everything, as a standby does with the active replica's file.
+    pub fn replace_entries(&self, entries: Vec<AccessEntry>) {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = entries;
+    }
+}
+
 impl AccessJournal for MemoryJournal {
     fn exchange_entries(&self, entries: &[AccessEntry]) -> io::Result<Vec<AccessEntry>> {
         let mut all_entries = self.0.lock().unwrap_or_else(PoisonError::into_inner);

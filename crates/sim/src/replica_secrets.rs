@@ -22,16 +22,7 @@ pub(crate) struct ReplicaSecrets {
 }
 
 impl ReplicaSecrets {
-    /// Whether it has the rotation secrets of `active` and no others, and all its journal entries.
-    pub fn covers(&self, active: &Self) -> bool {
-        let ((secrets, journal, entries), expected) =
-            (self.read_contents(), active.read_contents());
-        secrets == expected.0
-            && expected.1.iter().all(|entry| journal.contains(entry))
-            && expected.2.iter().all(|entry| entries.contains(entry))
-    }
-
-    fn read_contents(&self) -> Contents {
+    pub fn read_contents(&self) -> Contents {
         let secrets = self.keyring.load_secrets().expect("the keyring is in memory");
         (
             secrets.iter().map(|secret| *secret.expose_bytes()).collect(),
@@ -50,17 +41,12 @@ impl SecretStorage for ReplicaSecrets {
     }
 
     fn apply_changes(&self, changes: &[u8]) -> io::Result<()> {
-        let (secrets, mut journal, mut entries): Contents =
+        let (secrets, journal, entries): Contents =
             codec::decode(changes).map_err(io::Error::other)?;
-        let (_, own_journal, own_entries) = self.read_contents();
-        journal.retain(|entry| !own_journal.contains(entry));
-        entries.retain(|entry| !own_entries.contains(entry));
-        self.keyring.take_secrets();
-        for secret in secrets.into_iter().map(RotationSecret::from_bytes) {
-            self.keyring.append_secret(&secret).map_err(io::Error::other)?;
-        }
-        self.keyring.append_journal(&journal).map_err(io::Error::other)?;
-        self.access_journal.exchange_entries(&entries).map(drop)
+        let secrets = secrets.into_iter().map(RotationSecret::from_bytes).collect();
+        self.keyring.replace_contents(secrets, journal);
+        self.access_journal.replace_entries(entries);
+        Ok(())
     }
 
     fn load_replica_list(&self) -> io::Result<ReplicaList> {

@@ -149,6 +149,11 @@ impl MemoryKeyring {
         std::mem::take(&mut self.lock_contents().secrets)
     }
 
+    /// Replaces everything, as a standby does with the active replica's files.
+    pub fn replace_contents(&self, secrets: Vec<RotationSecret>, journal: Vec<JournalEntry>) {
+        *self.lock_contents() = MemoryContents { secrets, journal };
+    }
+
     fn lock_contents(&self) -> MutexGuard<'_, MemoryContents> {
         self.0.lock().expect("no code panics while it holds the lock")
     }

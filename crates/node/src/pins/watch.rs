@@ -311,7 +311,8 @@ impl WatchList {
         self.next_report_at = (!rows.is_empty()).then_some(retry_at);
         for (agent, ()) in rows {
             if let Some(evidence) = table::get_evidence(&context.io.store, agent) {
-                context.io.send_early(link, BroadcastFrame::Evidence(evidence));
+                // One branch may be this node's own event, which a takeover can still undo.
+                context.io.send(link, BroadcastFrame::Evidence(evidence));
             }
         }
     }

@@ -18,10 +18,12 @@ use std::time::Duration;
 
 use zoweave_client::types::{ApiError, ErrorCode, ReplicaRole, ReplicationStatus};
 use zoweave_protocol::Instant;
+use zoweave_protocol::wire::replica::CommitPosition;
 use zoweave_runtime::machine::{Input, Io, Machine};
+use zoweave_runtime::store::CommitNumber;
 
 pub use self::config::{ListedReplica, ReplicaConfig, ReplicaList, ReplicaState, StoreDisposal};
-use self::membership::Membership;
+use self::membership::{Membership, POSITION};
 use self::replica::Replica;
 pub use self::secret_mirror::SecretStorage;
 use crate::command::ReplicaCommand;
@@ -111,6 +113,13 @@ impl Machine for Node {
             Mode::IncompleteStore => true,
         }
     }
+}
+
+/// Returns a commit that is durable once the standbys have all finished writes to the secrets.
+pub(crate) fn request_replicated_commit(io: &mut Io<Reply>) -> CommitNumber {
+    // The end of the step writes the real position.
+    io.store.put(&POSITION, &(), &CommitPosition::default());
+    io.request_sync()
 }
 
 pub(crate) fn build_not_active_error() -> ApiError {

@@ -41,6 +41,8 @@ pub(super) struct SecretMirror {
     storage: Arc<dyn SecretStorage>,
     /// Keeps `updates` in the order of the reads.
     read_lock: Mutex<()>,
+    /// Keeps the machine from deriving a key from a new secret that `updates` does not have yet.
+    secret_lock: Mutex<()>,
     updates: Mutex<Vec<SecretUpdate>>,
 }
 
@@ -54,8 +56,8 @@ struct Mirrored<T: ?Sized> {
 impl SecretMirror {
     /// Also makes `config` write through the new mirror.
     pub fn install(storage: Arc<dyn SecretStorage>, config: &mut NodeConfig) -> Arc<Self> {
-        let (read_lock, updates) = Default::default();
-        let mirror = Arc::new(Self { storage, read_lock, updates });
+        let (read_lock, secret_lock, updates) = Default::default();
+        let mirror = Arc::new(Self { storage, read_lock, secret_lock, updates });
         config.keyring =
             Arc::new(Mirrored { inner: config.keyring.clone(), mirror: mirror.clone() });
         config.access_journal =
@@ -94,10 +96,12 @@ impl Mirrored<dyn KeyringStorage> {
 
 impl KeyringStorage for Mirrored<dyn KeyringStorage> {
     fn load_secrets(&self) -> Result<Vec<RotationSecret>, KeyringError> {
+        let _guard = self.mirror.secret_lock.lock().unwrap_or_else(PoisonError::into_inner);
         self.inner.load_secrets()
     }
 
     fn append_secret(&self, secret: &RotationSecret) -> Result<(), KeyringError> {
+        let _guard = self.mirror.secret_lock.lock().unwrap_or_else(PoisonError::into_inner);
         self.inner.append_secret(secret).and_then(|()| self.finish_write())
     }
 

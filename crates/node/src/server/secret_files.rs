@@ -1,8 +1,8 @@
 //! The files of the secrets directory that the replicas of a node share.
 //!
-//! A standby's files follow the active replica's, except that it never loses a line of a journal,
-//! or a rotation secret that was not exported. After an operator's forced takeover it may have the
-//! only copy of those.
+//! A standby's files equal the active replica's. A journal entry or a rotation secret that only the
+//! standby had was never confirmed, and must not take effect at a later takeover. But after an
+//! operator's forced takeover it may be the only copy of a confirmed one, so that file is kept too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, OpenOptions};
@@ -103,23 +103,16 @@ impl SecretFiles {
         if !(is_journal || WHOLE_FILES.contains(&name) || is_token_file(name)) {
             return Err(io::Error::other(format!("replicas do not share the file {name:?}")));
         }
-        if name == SECRET_FILE_NAME {
-            self.keep_unknown_secrets(&change)?;
+        if name == SECRET_FILE_NAME || is_journal {
+            self.keep_unknown_lines(name, &change)?;
         }
         match change {
             // A reset of the default token deletes it only briefly, and the journal revokes it.
-            Change::Delete if is_journal || name == DEFAULT_TOKEN_FILE => Ok(()),
+            Change::Delete if name == DEFAULT_TOKEN_FILE => Ok(()),
             Change::Delete => match fs::remove_file(&path) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
                 result => result.and_then(|()| files::sync_parent_directory(&path)),
             },
-            Change::Replace(text) if is_journal => {
-                let (own, known) = (self.read_file(name)?, BTreeSet::from_iter(text.lines()));
-                let own_lines = own.iter().flat_map(|own| own.lines());
-                // The active replica's entries come last, and so take precedence.
-                let lines = own_lines.filter(|line| !known.contains(line)).chain(text.lines());
-                write_secret_file(&path, &Vec::from_iter(lines).join("\n"))
-            }
             Change::Replace(text) => write_secret_file(&path, text.trim_end()),
             Change::Append(text) => {
                 let mut file =
@@ -130,24 +123,32 @@ impl SecretFiles {
         }
     }
 
-    /// Copies the secret file if `change` would drop a secret that the active replica has not exported.
-    fn keep_unknown_secrets(&self, change: &Change) -> io::Result<()> {
-        let Some(own_text) = self.read_file(SECRET_FILE_NAME)? else { return Ok(()) };
-        let list_tags = |text: &str| {
-            let secrets = parse_secrets(text).unwrap_or_default();
-            Vec::from_iter(secrets.iter().map(|secret| secret.derive_owner_tag()))
+    /// Copies the file if `change` would drop a journal entry, or a secret that was not exported.
+    fn keep_unknown_lines(&self, name: &str, change: &Change) -> io::Result<()> {
+        let new_text = match change {
+            Change::Append(_) => return Ok(()),
+            Change::Replace(text) => text,
+            Change::Delete => "",
         };
-        let mut known_tags =
-            FileKeyring::new(&self.directory).load_exported_tags().map_err(io::Error::other)?;
-        if let Change::Replace(text) = change {
-            known_tags.extend(list_tags(text));
-        }
-        if list_tags(&own_text).iter().all(|tag| known_tags.contains(tag)) {
+        let own_text = self.read_file(name)?.unwrap_or_default();
+        let is_covered = if name == SECRET_FILE_NAME {
+            let list_tags = |text: &str| {
+                let secrets = parse_secrets(text).unwrap_or_default();
+                Vec::from_iter(secrets.iter().map(|secret| secret.derive_owner_tag()))
+            };
+            let exported = FileKeyring::new(&self.directory).load_exported_tags();
+            let known_tags = [exported.map_err(io::Error::other)?, list_tags(new_text)].concat();
+            list_tags(&own_text).iter().all(|tag| known_tags.contains(tag))
+        } else {
+            let known_lines = BTreeSet::from_iter(new_text.lines().chain([""]));
+            own_text.lines().all(|line| known_lines.contains(line))
+        };
+        if is_covered {
             return Ok(());
         }
         let suffix = format!("replaced-{}", Timestamp::from(SystemTime::now())).replace(':', "");
-        let path = self.directory.join(SECRET_FILE_NAME).with_added_extension(suffix);
-        tracing::warn!(path = %path.display(), "keeping a rotation secret that the active replica lacks");
+        let path = self.directory.join(name).with_added_extension(suffix);
+        tracing::warn!(path = %path.display(), "keeping a file with lines that the active replica lacks");
         write_secret_file(&path, own_text.trim_end())
     }
 }
@@ -275,12 +276,11 @@ mod tests {
             fs::read_to_string(self.0[1].directory.join(name)).ok()
         }
 
-        fn count_kept_secrets(&self) -> usize {
-            let names =
-                self.0[1].directory.read_dir().unwrap().map(|entry| entry.unwrap().file_name());
-            names
-                .filter(|name| name.to_string_lossy().starts_with("rotation.secret.replaced-"))
-                .count()
+        fn read_kept_files(&self, name: &str) -> Vec<String> {
+            let paths = self.0[1].directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
+            let is_kept =
+                |path: &PathBuf| path.to_string_lossy().contains(&format!("{name}.replaced-"));
+            paths.filter(is_kept).map(|path| fs::read_to_string(path).unwrap()).collect()
         }
     }
 
@@ -302,15 +302,16 @@ mod tests {
     }
 
     #[test]
-    fn journal_keeps_its_own_entries_and_gets_only_complete_new_ones() {
+    fn journal_sets_its_own_entries_aside_and_gets_only_complete_new_ones() {
         let long_entry = "7".repeat(200);
         let (name, text) = (JOURNAL_FILE_NAME, format!("\u{feff}[1]\n [2]\n{long_entry}\n[3"));
         let pair = Pair::new(&[(name, &text)], &[(name, "[1]\n[9]\n[8")]);
-        assert_eq!(pair.read_copy(name).unwrap(), format!("[9]\n[1]\n [2]\n{long_entry}\n"));
+        assert_eq!(pair.read_copy(name).unwrap(), format!("[1]\n [2]\n{long_entry}\n"));
+        assert_eq!(pair.read_kept_files(name), ["[1]\n[9]\n"]);
 
         pair.write_file(0, name, &format!("{text}]"));
         assert!(pair.send_changes(false) < 50);
-        assert_eq!(pair.read_copy(name).unwrap(), format!("[9]\n[1]\n [2]\n{long_entry}\n[3]\n"));
+        assert_eq!(pair.read_copy(name).unwrap(), format!("[1]\n [2]\n{long_entry}\n[3]\n"));
     }
 
     #[test]
@@ -318,12 +319,13 @@ mod tests {
         let [first, second] = ["1", "2"].map(|digit| digit.repeat(64));
         let pair = Pair::new(&[(SECRET_FILE_NAME, &first)], &[(SECRET_FILE_NAME, &second)]);
         assert_eq!(pair.read_copy(SECRET_FILE_NAME).unwrap().trim(), first);
-        assert_eq!(pair.count_kept_secrets(), 1);
+        assert_eq!(pair.read_kept_files(SECRET_FILE_NAME), [second + "\n"]);
 
         let keyring = FileKeyring::new(&pair.0[0].directory);
         keyring.remove_secrets(&keyring.load_secrets().unwrap()).unwrap();
         pair.send_changes(false);
-        assert_eq!((pair.read_copy(SECRET_FILE_NAME), pair.count_kept_secrets()), (None, 1));
+        assert_eq!(pair.read_copy(SECRET_FILE_NAME), None);
+        assert_eq!(pair.read_kept_files(SECRET_FILE_NAME).len(), 1);
     }
 
     #[test]

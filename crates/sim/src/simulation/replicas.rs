@@ -116,7 +116,9 @@ impl Simulation {
                     "replica {replica} has other rows"
                 );
                 ensure!(
-                    active_secrets.is_some_and(|(_, expected)| secrets.covers(expected)),
+                    active_secrets.is_some_and(
+                        |(_, expected)| secrets.read_contents() == expected.read_contents()
+                    ),
                     "replica {replica} has other secrets"
                 );
             }

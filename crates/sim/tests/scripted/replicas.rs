@@ -294,3 +294,37 @@ fn restarted_member_must_wait_for_the_others_and_yield_to_a_later_commit() {
         });
     }
 }
+
+/// Its own event was never released, so the two events are no evidence against the agent.
+#[test]
+fn former_active_replica_reports_no_fork_with_its_successor() {
+    let mut fixture = Fixture::start();
+    let Fixture { simulation, alice, .. } = &mut fixture;
+    let neighbor = simulation.create_agent(MAIN, "carol");
+    let message = simulation.send_message(&neighbor, alice, "pins alice");
+    simulation.assert_delivered(message);
+    simulation.run_for(SETTLE_TIME);
+    // The second event of this rotation is the one that a successor does not repeat.
+    simulation
+        .submit_rotation(alice, RotateRequest { replace_secret: Some(true), emergency: false });
+    simulation.wait_until(|simulation| {
+        let mut observations = simulation.history().observations();
+        observations.any(|observation| {
+            matches!(observation, Observation::Attached { sequence_number: 1, .. })
+        })
+    });
+    simulation.partition_hosts(&[Host::Node(MAIN)], &[Host::Node(STANDBY)]);
+    simulation.filter_frames(FrameAction::Hold, |sender, receiver, frame| {
+        [sender, receiver].contains(&Host::Node(MAIN))
+            && matches!(frame, Frame::Register(frame) if !matches!(frame, RegisterFrame::Identify(_)))
+    });
+    simulation.run_for(SETTLE_TIME);
+    assert_eq!(simulation.find_active_replica(MAIN), Some(STANDBY));
+
+    simulation.rotate_agent(alice, RotateRequest::default());
+    simulation.run_for(SETTLE_TIME);
+
+    assert!(simulation.get_replica_state(MAIN).unwrap().is_active);
+    assert!(fixture.heal_and_check(), "{:?}", fixture.simulation.history().list_alerts());
+    fixture.exchange_messages();
+}

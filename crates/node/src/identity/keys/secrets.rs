@@ -150,8 +150,7 @@ impl Secrets {
     /// Ends a step: advances the writes, and erases the stored secrets from memory.
     pub fn flush(&mut self, context: &mut Context) {
         self.loaded = None;
-        let Some((batch, result)) = self.writer.flush(&mut context.io.workers, &self.storage)
-        else {
+        let Some((batch, result)) = self.writer.flush(context, &self.storage) else {
             return;
         };
         let result = result.map_err(|error| ApiError::new(ErrorCode::Internal, error.to_string()));
