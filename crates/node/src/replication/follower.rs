@@ -18,10 +18,11 @@ use crate::Reply;
 
 /// Each part is acknowledged, so a large commit on a link of 10 Mbit/s causes no suspicion.
 const MAX_PART_BYTES: usize = 128 << 10;
-/// The rows that one step copies, which delays its other inputs by about a millisecond.
-const COPY_BYTES_PER_STEP: usize = 64 << 10;
-/// The copy pauses while this much of the stream is unacknowledged.
-const COPY_WINDOW_BYTES: u64 = 4 << 20;
+/// The copy pauses while this many of its records are unacknowledged. Commits do not count, so
+/// they cannot starve it.
+const COPY_WINDOW_RECORDS: usize = 16;
+/// Delays the other inputs of a step by about a millisecond.
+const COPY_COST_PER_STEP: usize = 512 << 10;
 /// A replica outside the set that is further behind must copy the store again.
 const MAX_BACKLOG_BYTES: u64 = 128 << 20;
 /// Keeps a replica that stalls again and again from delaying the agents each time.
@@ -33,6 +34,8 @@ pub(super) struct Follower {
     pub link: Option<LinkId>,
     pub standing: Standing,
     copy_cursor: Option<CopyCursor>,
+    /// Where the unacknowledged records of the copy end.
+    copy_offsets: VecDeque<u64>,
     has_secrets: bool,
     /// Where the `CopyEnd` record ends, once it is sent.
     copy_end_offset: Option<u64>,
@@ -73,6 +76,7 @@ impl Follower {
             link: Some(link),
             standing: Standing::Outside { admission_time: now },
             copy_cursor: Some(CopyCursor::default()),
+            copy_offsets: VecDeque::new(),
             has_secrets: false,
             copy_end_offset: None,
             sent_offset: 0,
@@ -86,6 +90,7 @@ impl Follower {
     pub fn handle_acknowledgement(&mut self, now: Instant, offset: u64) {
         if (self.acknowledged_offset + 1..=self.sent_offset).contains(&offset) {
             (self.acknowledged_offset, self.awaited_since) = (offset, now);
+            self.copy_offsets.retain(|end_offset| *end_offset > offset);
             while self.unacknowledged.pop_front_if(|record| record.end_offset <= offset).is_some() {
             }
         }
@@ -173,8 +178,9 @@ impl Follower {
             && let Some(cursor) = self.copy_cursor.take()
         {
             let rows;
-            (rows, self.copy_cursor) = io.store.read_rows(cursor, COPY_BYTES_PER_STEP);
+            (rows, self.copy_cursor) = io.store.read_rows(cursor, COPY_COST_PER_STEP);
             self.send_record(io, RecordKind::Writes, rows, None);
+            self.copy_offsets.push_back(self.sent_offset);
         }
         if self.copy_cursor.is_none() && self.has_secrets && self.copy_end_offset.is_none() {
             self.send_record(io, RecordKind::CopyEnd, Bytes::new(), None);
@@ -198,7 +204,7 @@ impl Follower {
     fn can_copy_rows(&self) -> bool {
         self.link.is_some()
             && self.copy_cursor.is_some()
-            && self.sent_offset - self.acknowledged_offset < COPY_WINDOW_BYTES
+            && self.copy_offsets.len() < COPY_WINDOW_RECORDS
     }
 
     fn get_suspicion_time(&self) -> Option<Instant> {

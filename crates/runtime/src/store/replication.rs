@@ -14,6 +14,8 @@ use super::{Batch, Direction, KeyRange, Store, Write};
 /// Their rows describe one data directory, so they never enter another.
 const LOCAL_TABLES: [TableId; 3] = [DIRECTORY_CREATED_AT, DIRECTORY_INODE, REPLICA_MEMBERSHIP];
 const KEYS_PER_SCAN: usize = 256;
+/// Finding a row takes about as long as copying this many bytes.
+const ROW_COST: usize = 512;
 
 /// The encoded key at which a copy continues. The default is the start of the store.
 #[derive(Debug, Default)]
@@ -44,28 +46,28 @@ impl Store {
         Ok(())
     }
 
-    /// Encodes the rows from `cursor` on as writes, until they take `target_bytes`. Also returns
-    /// the next cursor, unless no row follows.
+    /// Encodes the rows from `cursor` on as writes, until their bytes and a fixed cost for each
+    /// reach `target_cost`. Also returns the next cursor, unless no row follows.
     pub fn read_rows(
         &self,
         CopyCursor(mut start): CopyCursor,
-        target_bytes: usize,
+        target_cost: usize,
     ) -> (Bytes, Option<CopyCursor>) {
-        let (mut rows, mut byte_count) = (Vec::new(), 0);
+        let (mut rows, mut cost) = (Vec::new(), 0);
         for table_number in (start.first().copied().unwrap_or(0)..u8::MAX)
             .filter(|table_number| !is_local_table(*table_number))
         {
             start = start.max(vec![table_number]);
             while let keys @ [_, ..] = &self.scan_table_keys(&start, KEYS_PER_SCAN)[..] {
                 for key in keys {
-                    if byte_count >= target_bytes {
+                    if cost >= target_cost {
                         return (
                             Batch::from_rows(0, rows).encode(),
                             Some(CopyCursor(key.to_vec())),
                         );
                     }
                     let value = self.read_encoded_value(key);
-                    byte_count += key.len() + value.len();
+                    cost += ROW_COST + key.len() + value.len();
                     rows.push((key.clone(), value));
                 }
                 start = [&keys[keys.len() - 1][..], &[0]].concat();
