@@ -307,3 +307,33 @@ tests:
             exp_annotations:
               summary: failing raised the alert hub_restored
               description: Check that the restore, or the restart of its whole group, was planned.
+
+  - interval: 1m
+    input_series:
+      - series: zoweave_node_replica_synchronized{instance="failing",replica="second"}
+        values: "0x20"
+      - series: zoweave_node_replica_active{instance="failing"}
+        values: "1x20"
+      - series: zoweave_node_replica_synchronized{instance="waiting",replica="second"}
+        values: "0x20"
+      - series: zoweave_node_replica_active{instance="waiting"}
+        values: "0x20"
+      - series: zoweave_node_replica_waiting{instance="waiting"}
+        values: "1x20"
+    alert_rule_test:
+      - { alertname: ZoweaveStandbyMissing, eval_time: 9m }
+      - alertname: ZoweaveStandbyMissing
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: warning, replica: second }
+            exp_annotations:
+              summary: The replica second cannot take over from failing
+              description: Start it, or remove it and add another.
+      - { alertname: ZoweaveReplicaWaiting, eval_time: 1m }
+      - alertname: ZoweaveReplicaWaiting
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { instance: waiting, severity: critical }
+            exp_annotations:
+              summary: waiting is neither active nor a standby
+              description: zoweave doctor says what it waits for.

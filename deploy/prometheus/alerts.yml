@@ -56,6 +56,22 @@ groups:
           summary: "{{ $labels.instance }} raised the alert {{ $labels.kind }}"
           description: Agents have rotated and ended their tasks. Check that the restore was planned.
 
+      - alert: ZoweaveStandbyMissing
+        expr: zoweave_node_replica_synchronized == 0 and on (instance) zoweave_node_replica_active == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The replica {{ $labels.replica }} cannot take over from {{ $labels.instance }}"
+          description: Start it, or remove it and add another.
+
+      - alert: ZoweaveReplicaWaiting
+        expr: zoweave_node_replica_waiting == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} is neither active nor a standby"
+          description: zoweave doctor says what it waits for.
+
       - alert: ZoweaveHubRestored
         expr: time() - zoweave_last_alert_timestamp_seconds{kind=~"hub_restored|cold_start"} < 1800
         labels: { severity: warning }

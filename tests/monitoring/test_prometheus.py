@@ -115,8 +115,15 @@ def test_real_faults_activate_every_rule_and_fill_every_panel(
     wait_until(hubs[1].is_current)
     hubs[0].kill()
     wait_for_rules("Failover")
-    for hub in hubs:
-        hub.kill()
+    run_zoweave(
+        *("node", "replica", "add", alice.directory, deployment.directory / "standby", "--name=b"),
+        *(f"--{option}={reserve_address(stack)}" for option in ("address", "own-address")),
+    )
+    wait_for_rules("StandbyMissing")
+    for process in (*hubs, alice):
+        process.kill()
     hubs[0].start()
-    wait_for_rules("NotReady", "NoPrimary")
+    restart = subprocess.Popen([EXECUTABLE, "node", "run", alice.directory])
+    stack.callback(stack.enter_context(restart).kill)
+    wait_for_rules("NotReady", "NoPrimary", "ReplicaWaiting")
     assert tested_rules == set(re.findall(r"alert: (\w+)", RULES))
