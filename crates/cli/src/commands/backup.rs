@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tempfile::TempDir;
 use zoweave_node::StoredKeys;
+use zoweave_node::replication::is_member_store;
 use zoweave_protocol::{AgentId, Digest, HubId, OwnerTag, Timestamp, codec};
 use zoweave_runtime::files;
 use zoweave_runtime::store::disk;
@@ -102,7 +103,14 @@ impl BackupCommand {
 }
 
 impl BackupArguments {
-    pub fn create_backup(&self, owner: Owner, data_directory: &Path, output: Output) -> Result<()> {
+    /// With `is_replica`, it fails unless the store is a whole copy of its node's.
+    pub fn create_backup(
+        &self,
+        owner: Owner,
+        data_directory: &Path,
+        is_replica: bool,
+        output: Output,
+    ) -> Result<()> {
         let backup = self.backup.display();
         ensure!(!self.backup.try_exists()?, "{backup} already exists; name a new directory");
         let mut manifest = Manifest { owner, created_at: SystemTime::now().into(), checksum: None };
@@ -110,6 +118,10 @@ impl BackupArguments {
         let staging = create_staging_directory(&self.backup)?;
         disk::copy_store(data_directory, staging.path(), disk::CopySource::DataDirectory)
             .with_context(|| format!("cannot create {backup}"))?;
+        ensure!(
+            !is_replica || is_member_store(&disk::open_store(staging.path())?.0),
+            "this replica has no whole copy of the store yet; back up a synchronized one"
+        );
         files::replace_file(&staging.path().join(MANIFEST_FILE), &serde_json::to_vec(&manifest)?)?;
         files::rename_durably(staging.path(), &self.backup)?;
 

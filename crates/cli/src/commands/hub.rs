@@ -102,6 +102,7 @@ impl HubCommand {
                 arguments.create_backup(
                     Owner::Hub(directory.read_key()?.public_key().into()),
                     &directory.common.data_directory,
+                    false,
                     output,
                 )
             }

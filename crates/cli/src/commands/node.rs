@@ -5,14 +5,14 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use zoweave_client::types::{AgentInfo, AgentState, NodeStatus, ReplicaRole};
+use zoweave_client::types::{AgentInfo, AgentState, NodeStatus, ReplicaRole, ReplicationStatus};
 use zoweave_node::keyring::FileKeyring;
 use zoweave_node::server::{NodeDirectory, run_node};
 use zoweave_runtime::{config, files, http};
 
 use super::backup::{BackupArguments, Owner, RestoreArguments};
 use super::recovery_progress::wait_for_node;
-use super::replica::format_replicas;
+use super::replica::{format_replicas, read_status};
 use super::server::RunArguments;
 use crate::output::{Output, format_table};
 
@@ -67,6 +67,7 @@ impl NodeCommand {
                 arguments.create_backup(
                     read_owner(&directory)?,
                     &directory.common.data_directory,
+                    directory.has_replicas()? && !directory.awaits_first_term(),
                     output,
                 )
             }
@@ -136,8 +137,14 @@ async fn restore_node(arguments: RestoreArguments, output: Output) -> Result<()>
 
 async fn print_status(directory: &NodeDirectory, should_wait: bool, output: Output) -> Result<()> {
     let mut replicas_text = String::new();
-    if directory.has_replicas()? && !should_wait {
-        let replicas = directory.create_client()?.get_replicas().await?;
+    if directory.has_replicas()? {
+        let has_role = |status: &ReplicationStatus| {
+            status
+                .replicas
+                .iter()
+                .any(|own| Some(&own.name) == status.name.as_ref() && own.can_take_over())
+        };
+        let replicas = read_status(directory, should_wait.then_some(has_role)).await?;
         if replicas.role != ReplicaRole::Active {
             return output.print(&replicas, format_replicas(&replicas));
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::json;
-use zoweave_client::types::{ReplicaRole, ReplicationStatus};
+use zoweave_client::types::{Address, AgentInfo, AgentState, ReplicaRole, ReplicationStatus};
 use zoweave_node::server::{NewReplica, NodeDirectory, ReplicaAddress};
 use zoweave_protocol::Name;
 use zoweave_runtime::store::disk::lock_store;
@@ -68,7 +68,11 @@ impl ReplicaCommand {
                 return remove_replica(&NodeDirectory::load(&directory)?, name, output).await;
             }
             Self::List { directory, wait } => {
-                read_status(&NodeDirectory::load(&directory)?, wait).await?
+                read_status(
+                    &NodeDirectory::load(&directory)?,
+                    wait.then_some(ReplicationStatus::is_complete),
+                )
+                .await?
             }
             Self::Promote { directory } => {
                 let client = NodeDirectory::load(&directory)?.create_client()?;
@@ -86,7 +90,7 @@ pub async fn require_active_replica(directory: &NodeDirectory) -> Result<()> {
     if !directory.has_replicas()? || directory.awaits_first_term() {
         return Ok(());
     }
-    let status = (read_status(directory, false).await)
+    let status = (read_status(directory, None).await)
         .context("the node has standbys, so this command needs its running active replica")?;
     let active = status.replicas.iter().find(|replica| replica.role == Some(ReplicaRole::Active));
     let remedy =
@@ -125,11 +129,15 @@ async fn add_replica(arguments: AddArguments, output: Output) -> Result<()> {
     let AddArguments { directory, new_directory, name, address, own_address, listen } = arguments;
     let directory = NodeDirectory::load(&directory)?;
     require_active_replica(&directory).await?;
+    let is_running = lock_store(&directory.common.data_directory).is_err();
+    if !directory.has_replicas()? {
+        require_one_hub(&directory, is_running).await?;
+    }
     let listen = listen.unwrap_or(directory.listen);
     let replica = NewReplica { directory: &new_directory, name: name.clone(), address, listen };
     directory.add_replica(replica, own_address)?;
     // A stopped node reads the list at its start.
-    if lock_store(&directory.common.data_directory).is_err() {
+    if is_running {
         reload_replicas(&directory).await.with_context(|| {
             format!("{name} is added, but the node has not confirmed that; see `zoweave node replica list`")
         })?;
@@ -142,6 +150,25 @@ async fn add_replica(arguments: AddArguments, output: Output) -> Result<()> {
          3. Give your applications the URLs of all replicas."
     );
     output.print(&json!({ "name": name, "directory": new_directory.to_string_lossy() }), text)
+}
+
+/// Another hub than the one with the register would take a takeover for a clone.
+async fn require_one_hub(directory: &NodeDirectory, is_running: bool) -> Result<()> {
+    let config = directory.load_node_config()?;
+    let hub = config.federation.format_hub_name(config.read_default_hub());
+    let is_elsewhere = |agent: &AgentInfo| {
+        !matches!(agent.state, AgentState::Retired | AgentState::Duplicitous)
+            && agent.address != Address::new(agent.id, &hub)
+    };
+    let has_other_hub = match is_running {
+        true => directory.create_client()?.list_agents().await?.iter().any(is_elsewhere),
+        false => config.has_several_hubs(),
+    };
+    ensure!(
+        !has_other_hub,
+        "a node with standbys needs all its agents at {hub}; start the node if it is stopped, and move any others there"
+    );
+    Ok(())
 }
 
 async fn remove_replica(directory: &NodeDirectory, name: Name, output: Output) -> Result<()> {
@@ -158,10 +185,14 @@ async fn remove_replica(directory: &NodeDirectory, name: Name, output: Output) -
     output.print(&json!({ "removed": name }), text)
 }
 
-async fn read_status(directory: &NodeDirectory, should_wait: bool) -> Result<ReplicationStatus> {
-    if !should_wait {
+/// With `is_final`, it first shows the progress until that holds.
+pub async fn read_status(
+    directory: &NodeDirectory,
+    is_final: Option<fn(&ReplicationStatus) -> bool>,
+) -> Result<ReplicationStatus> {
+    let Some(is_final) = is_final else {
         return Ok(directory.create_client()?.get_replicas().await?);
-    }
+    };
     follow_progress(directory.common.settings.recovery_timeout, async || {
         // A replica that joins may get another token.
         let status = directory.create_client()?.get_replicas().await?;
@@ -169,7 +200,7 @@ async fn read_status(directory: &NodeDirectory, should_wait: bool) -> Result<Rep
         let reason = status.wait_reason.as_ref().map(|reason| format!("; {reason}"));
         let (total, reason) = (status.replicas.len(), reason.unwrap_or_default());
         let progress = format!("{count} of {total} replicas are synchronized{reason}");
-        Ok((progress, status.is_complete().then_some(status)))
+        Ok((progress, is_final(&status).then_some(status)))
     })
     .await
 }

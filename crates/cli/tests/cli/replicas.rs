@@ -9,7 +9,8 @@ use zoweave_protocol::AlertKind;
 
 use crate::support::{
     EXECUTABLE, TestFederation, assert_command_fails, build_command, deliver_text,
-    list_node_alerts, receive_text, run_command, start_consumer, submit_text, wait_until,
+    list_node_alerts, receive_text, run_command, save_command_output, start_consumer, submit_text,
+    wait_until,
 };
 use crate::traffic::Traffic;
 
@@ -302,4 +303,44 @@ async fn node_without_its_last_standby_starts_without_a_hub_and_can_get_another(
     assert_eq!(node.wait_for_active_replica(&[1, 2]).await, 2);
     deliver_text(&node.bob, &node.alice, "taken over").await;
     node.assert_no_recovery().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn standby_is_refused_while_agents_are_at_two_hubs_and_moves_while_there_is_one() {
+    let mut node = ReplicatedNode::start(0).await;
+    let path = node.federation.path().to_owned();
+    for hub in ["hub-0", "hub-1"] {
+        save_command_output(&path, &format!("hub invite {hub}"), &format!("{hub}.txt"));
+    }
+    node.run_command("agent create carol --node node-0");
+    node.run_command("agent move carol --invitation-file hub-1.txt --node node-0");
+    let addition =
+        "node replica add node-0 refused --name b --address 127.0.0.1:2 --own-address 127.0.0.1:1";
+    node.assert_command_fails(addition, "needs all its agents at");
+    node.run_command("agent move carol --invitation-file hub-0.txt --node node-0");
+
+    node.add_standby().await;
+
+    let movement = "agent move carol --invitation-file hub-1.txt --node node-0";
+    node.assert_command_fails(movement, "remove the standbys");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_of_a_standby_restores_the_node_unless_its_copy_is_missing() {
+    let mut node = ReplicatedNode::start(1).await;
+    node.run_command("node status standby-1 --wait");
+    node.run_command("node backup standby-1 backup");
+    for index in [1, 0] {
+        node.get_replica(index).process.stop().await.unwrap();
+    }
+    node.run_command("node restore standby-1 --empty");
+    node.assert_command_fails("node backup standby-1 empty-backup", "no whole copy");
+
+    node.run_command("node restore standby-1 backup");
+    node.get_replica(1).process.start().unwrap();
+    node.wait_for_reason(1, "its store is not current").await;
+    node.run_command("node replica promote standby-1");
+
+    node.run_command("node status standby-1 --wait");
+    deliver_text(&node.bob, &node.alice, "restored").await;
 }

@@ -48,11 +48,16 @@ pub enum ReplicaRole {
 zoweave_types::implement_display_from_serde!(ReplicaRole);
 
 impl ReplicationStatus {
-    /// Whether every replica is reachable and may take over.
+    /// Whether every replica is active or can take over.
     pub fn is_complete(&self) -> bool {
-        let is_running = |replica: &ReplicaInfo| {
-            matches!(replica.role, Some(ReplicaRole::Active | ReplicaRole::Standby))
-        };
-        self.replicas.iter().all(|replica| replica.is_synchronized && is_running(replica))
+        self.replicas.iter().all(ReplicaInfo::can_take_over)
+    }
+}
+
+impl ReplicaInfo {
+    /// Whether it is reachable and has every commit. That includes the active replica.
+    pub fn can_take_over(&self) -> bool {
+        self.is_synchronized
+            && matches!(self.role, Some(ReplicaRole::Active | ReplicaRole::Standby))
     }
 }

@@ -31,14 +31,10 @@ pub fn check_replicas(report: &mut Report, status: &ReplicationStatus) {
                 format!("replica {name} has no link to this one"),
                 "run `zoweave doctor` there",
             ),
-            (Some(role @ (ReplicaRole::Active | ReplicaRole::Standby)), None)
-                if replica.is_synchronized =>
-            {
-                report.add_success(
-                    "replicas",
-                    format!("replica {name} is synchronized, with the role {role}"),
-                )
-            }
+            (Some(role), None) if replica.can_take_over() => report.add_success(
+                "replicas",
+                format!("replica {name} is synchronized, with the role {role}"),
+            ),
             (Some(role), None) => report.add_warning(
                 "replicas",
                 format!("replica {name} has the role {role}, and cannot take over"),
