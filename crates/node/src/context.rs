@@ -121,7 +121,7 @@ pub struct Context<'a> {
 
 /// Owns what a [`Context`] borrows.
 pub(crate) struct SharedState {
-    config: NodeConfig,
+    pub(crate) config: NodeConfig,
     process_id: ProcessId,
     process_key: ProcessKey,
     federation: Federation,

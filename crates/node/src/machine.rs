@@ -39,6 +39,11 @@ struct Components {
 }
 
 impl ActiveNode {
+    /// Sets the term that an active replica states on its next links.
+    pub fn set_term(&mut self, term: u64) {
+        self.shared.config.active_term.iter_mut().for_each(|active| active.term = term);
+    }
+
     pub fn raise_alert(&mut self, io: &mut Io<Reply>, kind: AlertKind, detail: String) {
         self.shared.create_context(io).raise_alert(kind, None, detail);
     }

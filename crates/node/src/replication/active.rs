@@ -32,6 +32,8 @@ pub(super) struct Active {
     pub node: ActiveNode,
     pub links: AgentLinks,
     pub term: u64,
+    /// The highest term with which it has tried to rewrite a lost register, or 0.
+    pub requested_term: u64,
     pub member_id: MemberId,
     /// The commit that stores `member_id`.
     pub first_commit: CommitNumber,
@@ -66,6 +68,7 @@ impl Active {
             node: links.record_dials(io, |io| ActiveNode::start(config, io)),
             links,
             term,
+            requested_term: 0,
             member_id,
             first_commit: io.request_sync(),
             followers: BTreeMap::new(),
@@ -77,6 +80,13 @@ impl Active {
             read_requests: Vec::new(),
             unsynced_commit: None,
         }
+    }
+
+    /// Continues in the term of a rewritten register. A restart could not rule out a restore, since the
+    /// group has lost the agents' entries too.
+    pub fn set_term(&mut self, term: u64) {
+        self.term = term;
+        self.node.set_term(term);
     }
 
     /// Whether `peer` has no stream, and no revision of the register can list it.

@@ -183,6 +183,10 @@ fn takeover_works_while_the_home_hub_is_down() {
 fn active_replica_rewrites_a_register_that_its_group_has_lost() {
     let mut fixture = Fixture::start();
     fixture.simulation.lose_session_log(0);
+    // Neither the agents nor the stream may start again.
+    fixture.simulation.filter_frames(FrameAction::Hold, |_, _, frame| {
+        matches!(frame, Frame::Replica(ReplicaFrame::Join { .. }))
+    });
     fixture.simulation.run_for(Duration::from_secs(30));
     fixture.simulation.wait_for_replicas();
     assert!(fixture.simulation.get_replica_state(MAIN).unwrap().term > 1);

@@ -471,22 +471,25 @@ impl Replica {
         let stored = self.client.register();
         let is_current =
             |register: &&Register| (register.term, register.revision) >= self.latest_known;
-        let register = stored
-            .filter(is_current)
-            .filter(|register| (register.active, register.term) == (process, active.term));
+        let current = stored.filter(is_current);
+        let register = current.filter(|register| register.active == process);
+        // A peer can report the term of this replica's rewrite before the group does.
+        let is_deposed = current.is_some() != register.is_some()
+            || self.latest_known.0 > active.term.max(active.requested_term);
+        register.into_iter().for_each(|register| active.set_term(register.term));
         active.update_followers(io, &mut self.peers, register);
         let change = register
             .filter(|_| may_request)
             .and_then(|register| active.build_register_update(register, &self.list));
         // This step's writes must be complete even if it is the last, so the machine flushes in any case.
         let has_new_secrets = active.flush(io);
-        let (term, member_id, first_commit) = (active.term, active.member_id, active.first_commit);
+        let (member_id, first_commit) = (active.member_id, active.first_commit);
         if has_new_secrets {
             self.reload_list(io);
             // The register may need the new list.
             self.retry_time = self.retry_time.max(io.now.monotonic + Duration::from_micros(1));
         }
-        if self.latest_known.0 > term {
+        if is_deposed {
             tracing::warn!(
                 term = self.latest_known.0,
                 "a later term has begun; this replica restarts"
@@ -497,6 +500,9 @@ impl Replica {
         } else if self.is_register_lost && may_request {
             tracing::warn!("the group has lost the register of this node; rewriting it");
             let change = self.build_replacement(io, ChangeKind::Rewrite, member_id);
+            if let Role::Active(active) = &mut self.role {
+                active.requested_term = change.register.term.max(active.requested_term);
+            }
             self.client.compare_and_set(change);
         }
         if self.is_founder && io.is_synced(first_commit) {
