@@ -254,10 +254,11 @@ impl Witness {
 
     /// Whether lookups for the agent of `entry` can get a notice without another login.
     pub fn can_serve_notice(&self, context: &Context, home: HubId, entry: &AgentEntry) -> bool {
-        match home == context.hub_id {
-            true => self.members[0].replica.is_valid_login_marker(entry.login_marker),
-            false => self.get_notice(context, home, entry.key_state.agent).is_some(),
-        }
+        self.get_member(home).is_some_and(|Member { proposer, replica, .. }| {
+            proposer
+                .as_ref()
+                .is_some_and(|proposer| proposer.can_serve_notice(context, replica, entry))
+        })
     }
 
     /// Returns the highest `settled_version` that `home` is known to have signed.

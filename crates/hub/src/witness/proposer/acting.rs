@@ -8,7 +8,7 @@ use std::sync::Arc;
 use zoweave_protocol::acting::{ViewCertificate, expand_attachments};
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::group::{AgentUpdate, Authority, Proposal};
-use zoweave_protocol::{AgentId, AgentRecord, Attachment};
+use zoweave_protocol::{AgentId, AgentRecord, Attachment, Tip};
 use zoweave_runtime::scheduling::Cost;
 
 use super::notice_recovery::NoticeRecovery;
@@ -47,6 +47,13 @@ impl Acting {
             (entry.record.attachment, entry.acting_attachment) = (unsigned, None);
         }
         entry
+    }
+
+    /// A stored notice for `tip` can predate an event or a cold start.
+    pub(super) fn may_serve_tip(&self, replica: &Replica, entry: &AgentEntry, tip: Tip) -> bool {
+        let acting_marker = self.login_markers.get(&entry.key_state.agent).copied().unwrap_or(0);
+        entry.is_latest_tip(tip)
+            && replica.is_valid_login_marker(entry.login_marker.max(acting_marker))
     }
 
     pub(super) fn get_certificate(&self, replica: &Replica) -> Option<&Arc<ViewCertificate>> {

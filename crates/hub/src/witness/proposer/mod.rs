@@ -36,7 +36,7 @@ use self::rounds::{NO_EVENTS, Rounds};
 use super::budget::PROPOSING;
 use super::catch_up::Quorum;
 use super::frames::Requester;
-use super::replica::{LogChanges, Replica};
+use super::replica::{AgentEntry, LogChanges, Replica};
 use super::{LogSource, WitnessStatus};
 use crate::{Context, Event};
 
@@ -143,13 +143,23 @@ impl Proposer {
     ) -> Option<Notice> {
         (!self.is_returning || self.is_current_for(agent)).then_some(())?;
         let notice = self.notices.get_notice(context, agent)?;
-        // A stored notice can predate an event or a cold start.
         let Role::Acting(acting) = &self.role else { return Some(notice) };
         let entry = replica.borrow_entry(&context.io.store, agent)?;
-        let acting_marker = acting.login_markers.get(&agent).copied().unwrap_or(0);
-        (entry.is_latest_tip(notice.tip)
-            && replica.is_valid_login_marker(entry.login_marker.max(acting_marker)))
-        .then_some(notice)
+        acting.may_serve_tip(replica, &entry, notice.tip).then_some(notice)
+    }
+
+    /// Whether lookups for the agent of `entry` can get a notice without another login.
+    pub fn can_serve_notice(
+        &self,
+        context: &Context,
+        replica: &Replica,
+        entry: &AgentEntry,
+    ) -> bool {
+        match &self.role {
+            Role::Home(_) => replica.is_valid_login_marker(entry.login_marker),
+            Role::Acting(acting) => (self.notices.get_tip(context, entry.key_state.agent))
+                .is_some_and(|tip| acting.may_serve_tip(replica, entry, tip)),
+        }
     }
 
     /// Whether the group may have lost whole agents. A cold start without a known restore gives them

@@ -80,6 +80,16 @@ impl Notices {
         batched_rank.and_then(|_| self.build_notice(agent))
     }
 
+    /// Returns the tip of [`Self::get_notice`]'s result, without hashing its batch.
+    pub(super) fn get_tip(&self, context: &Context, agent: AgentId) -> Option<Tip> {
+        let [batched_rank, recovered_rank] = self.list_ranks(context, agent);
+        if recovered_rank > batched_rank {
+            return self.recovered.get(&agent).map(|notice| notice.tip);
+        }
+        let (hashed, index) = batched_rank.and(self.agents.get(&agent))?;
+        Some(hashed.batch.entries[usize::from(*index)].1)
+    }
+
     /// Whether a notice for `tip` under `header` outranks the agent's held ones.
     pub(super) fn is_better_notice(
         &self,
