@@ -46,8 +46,9 @@ use self::member::Member;
 use self::proposer::{Proposer, Role};
 pub use self::queries::{AgentStatus, GroupStatus, WitnessStatus};
 pub use self::replica::{
-    AgentEntry, ENTRY_MIGRATION, GROUP_COUNTER_MIGRATION, GROUP_MIGRATION, REGISTRATION_MIGRATION,
-    SIGNED_COUNTER_MIGRATION, has_stored_registration, read_registrations, read_retained_log,
+    AgentEntry, ENTRY_MIGRATION, GROUP_COUNTER_MIGRATION, GROUP_MIGRATION,
+    REGISTRATION_DIGEST_MIGRATION, REGISTRATION_MIGRATION, SIGNED_COUNTER_MIGRATION,
+    has_stored_registration, read_registrations, read_retained_log,
 };
 pub use self::submissions::LogSubmission;
 use crate::{Context, Event};

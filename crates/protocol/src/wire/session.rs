@@ -361,11 +361,17 @@ pub struct RegisteredAgent {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AgentSetDigest([u8; 32]);
 
+impl AgentSetDigest {
+    /// Adds `agent` to the set, or removes it if the set has it.
+    #[must_use]
+    pub fn toggle_agent(self, agent: AgentId) -> Self {
+        Self(std::array::from_fn(|index| self.0[index] ^ agent.0[index]))
+    }
+}
+
 impl FromIterator<AgentId> for AgentSetDigest {
     fn from_iter<I: IntoIterator<Item = AgentId>>(agents: I) -> Self {
-        agents.into_iter().fold(Self::default(), |digest, agent| {
-            Self(std::array::from_fn(|index| digest.0[index] ^ agent.0[index]))
-        })
+        agents.into_iter().fold(Self::default(), Self::toggle_agent)
     }
 }
 

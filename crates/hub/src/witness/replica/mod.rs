@@ -40,7 +40,8 @@ pub use self::migrations::{
 };
 pub(super) use self::notices::NoticeKey;
 pub use self::registrations::{
-    REGISTRATION_MIGRATION, has_stored_registration, read_registrations,
+    REGISTRATION_DIGEST_MIGRATION, REGISTRATION_MIGRATION, has_stored_registration,
+    read_registrations,
 };
 pub(super) use self::updates::UpdateBatch;
 use super::LogSource;

@@ -13,6 +13,9 @@ use crate::table_ids;
 
 const REGISTRATIONS: Table<(GroupNumber, OwnerTag, AgentId), ()> =
     Table::new(table_ids::GROUP_REGISTRATIONS);
+/// Each restart of a node compares its agents with these, which would otherwise take a scan of them all.
+const DIGESTS: Table<(GroupNumber, OwnerTag), AgentSetDigest> =
+    Table::new(table_ids::REGISTRATION_DIGESTS);
 /// Covers only the hub's own group.
 const FORMAT_TWO_REGISTRATIONS: Table<(OwnerTag, AgentId), ()> =
     Table::new(table_ids::REGISTRATIONS);
@@ -34,6 +37,14 @@ pub const REGISTRATION_MIGRATION: Migration = Migration {
     },
 };
 
+pub const REGISTRATION_DIGEST_MIGRATION: Migration = Migration {
+    format_version: 4,
+    name: "add_registration_digests",
+    run_batch: |batch| {
+        batch.rewrite_rows(&REGISTRATIONS, |store, key, ()| toggle_in_digest(store, key))
+    },
+};
+
 /// Returns the agents above `after` that `owner_tag` has in the group of `home`, and the number of
 /// reads. The first page is empty if `known_agents` covers exactly all of them.
 pub fn read_registrations(
@@ -45,21 +56,23 @@ pub fn read_registrations(
     let Some(group) = store.get(&GROUPS, &home).map(|row| row.number) else {
         return (RegistrationPage::default(), 1);
     };
+    if after.is_none()
+        && known_agents == store.get(&DIGESTS, &(group, owner_tag)).unwrap_or_default()
+    {
+        return (RegistrationPage::default(), 2);
+    }
     let start = after.map_or(Bound::Included(AgentId::MIN), Bound::Excluded);
     let build_key = |agent| (group, owner_tag, agent);
     let range = (start.map(build_key), Bound::Included(build_key(AgentId::MAX)));
-    let rows = store.scan(&REGISTRATIONS, range, after.map_or(usize::MAX, |_| MAX_BATCH_LENGTH));
+    let rows = store.scan(&REGISTRATIONS, range, MAX_BATCH_LENGTH);
     let ids = rows.iter().map(|&((_, _, agent), ())| agent);
-    if after.is_none() && known_agents == ids.clone().collect() {
-        return (RegistrationPage::default(), 1 + rows.len());
-    }
     let describe_agent = |agent| {
         let registration = store.get(&ENTRIES, &(group, agent))?.record.registration?;
         Some(RegisteredAgent { inception: store.get(&EVENTS, &(group, agent, 0))?, registration })
     };
     let next = ids.clone().nth(MAX_BATCH_LENGTH - 1);
-    let agents: Vec<_> = ids.take(MAX_BATCH_LENGTH).filter_map(describe_agent).collect();
-    let read_count = 1 + after.map_or(rows.len(), |_| 0) + READS_PER_LISTED_AGENT * agents.len();
+    let agents: Vec<_> = ids.filter_map(describe_agent).collect();
+    let read_count = 2 + READS_PER_LISTED_AGENT * agents.len();
     (RegistrationPage { agents, next }, read_count)
 }
 
@@ -79,9 +92,31 @@ impl Replica {
     ) {
         let build_key = |tag| (self.row.number, tag, entry.key_state.agent);
         if entry.get_owner_tag() != old_tag {
-            old_tag.inspect(|&tag| store.delete(&REGISTRATIONS, &build_key(tag)));
-            entry.get_owner_tag().inspect(|&tag| store.put(&REGISTRATIONS, &build_key(tag), &()));
+            if let Some(key) = old_tag.map(build_key)
+                && store.contains(&REGISTRATIONS, &key)
+            {
+                store.delete(&REGISTRATIONS, &key);
+                toggle_in_digest(store, key);
+            }
+            if let Some(key) = entry.get_owner_tag().map(build_key)
+                && !store.contains(&REGISTRATIONS, &key)
+            {
+                store.put(&REGISTRATIONS, &key, &());
+                toggle_in_digest(store, key);
+            }
         }
+    }
+}
+
+fn toggle_in_digest(
+    store: &mut Store,
+    (group, owner_tag, agent): (GroupNumber, OwnerTag, AgentId),
+) {
+    let key = (group, owner_tag);
+    let digest = store.get(&DIGESTS, &key).unwrap_or_default().toggle_agent(agent);
+    match digest == AgentSetDigest::default() {
+        true => store.delete(&DIGESTS, &key),
+        false => store.put(&DIGESTS, &key, &digest),
     }
 }
 
