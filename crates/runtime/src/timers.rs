@@ -6,6 +6,9 @@ use std::hash::Hash;
 use zoweave_protocol::Instant;
 use zoweave_protocol::collections::HashMap;
 
+use crate::Io;
+use crate::scheduling::{Cost, Job};
+
 /// A deadline and an insertion counter, which orders timers with equal deadlines.
 type Position = (Instant, u64);
 
@@ -56,6 +59,18 @@ impl<K: Clone + Eq + Hash> Timers<K> {
         let key = self.queue.first_entry().filter(|entry| entry.key().0 <= now)?.remove();
         self.positions.swap_remove(&key);
         Some(key)
+    }
+
+    /// As [`Self::pop_due`], and charges `row_count` rows to `job`. The timers beyond its budget stay due.
+    pub fn pop_due_within_budget<R>(
+        &mut self,
+        io: &mut Io<R>,
+        job: Job,
+        row_count: usize,
+    ) -> Option<K> {
+        let now = io.now.monotonic;
+        (self.next()? <= now && io.budget.try_charge(job, Cost::of_rows(row_count)))
+            .then(|| self.pop_due(now))?
     }
 
     /// Returns the earliest deadline.

@@ -11,6 +11,7 @@ use zoweave_protocol::bulletin::{Bulletin, BulletinContent, BulletinId, MAX_BULL
 use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::wire::broadcast::MAX_LATER_EVENT_SPAN;
 use zoweave_protocol::{AgentId, HubId, Instant, KeyEvent, RotationReason};
+use zoweave_runtime::scheduling::Job;
 use zoweave_runtime::{Table, Timers};
 
 use super::quota::BULLETIN_OVERHEAD_BYTES;
@@ -195,7 +196,9 @@ impl Broadcast {
                 events.extend(self.take_due_rotation(context, witness, key));
             }
         }
-        while let Some(key) = self.publisher.timers.pop_due(context.io.now.monotonic) {
+        while let Some(key) =
+            self.publisher.timers.pop_due_within_budget(context.io, Job("unpublished rotations"), 4)
+        {
             events.extend(self.take_due_rotation(context, witness, key));
         }
         events.sort_by_key(|(_, event)| event.sequence_number());

@@ -12,6 +12,7 @@ use zoweave_protocol::wire::lookup::{
     Submission, SubmissionOutcome, SubmissionResult,
 };
 use zoweave_protocol::{HubId, Instant, KeyEvent, KeyState};
+use zoweave_runtime::scheduling::Job;
 use zoweave_runtime::{LinkId, Timers};
 
 use super::Lookup;
@@ -186,7 +187,9 @@ impl Lookup {
         while let Some(home) = self.forwarder.suspicions.pop_due(context.io.now.monotonic) {
             context.suspect_primary(home);
         }
-        while let Some(tag) = self.forwarder.timers.pop_due(context.io.now.monotonic) {
+        while let Some(tag) =
+            self.forwarder.timers.pop_due_within_budget(context.io, Job("lookup timeouts"), 1)
+        {
             let Forward { link, request, .. } = self.remove_forward(tag);
             match request {
                 Request::Query(query) => {

@@ -9,6 +9,7 @@ use zoweave_protocol::wire::lookup::{
     Answer, AnswerStatus, MAX_NOTICE_WAIT, MAX_PAGE_LENGTH, Query, QueryMode,
 };
 use zoweave_protocol::{AgentId, Instant, Notice, Tip};
+use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::{LinkId, Timers};
 
 use super::Lookup;
@@ -101,7 +102,10 @@ impl Lookup {
 
     /// Answers the held queries whose notice now exists or whose wait has ended.
     pub(super) fn review_held_queries(&mut self, context: &mut Context, witness: &mut Witness) {
-        for agent in std::mem::take(&mut self.held_queries.changed_agents) {
+        while !self.held_queries.changed_agents.is_empty()
+            && context.io.budget.try_charge(Job("held queries"), Cost::of_rows(4))
+            && let Some(agent) = self.held_queries.changed_agents.pop()
+        {
             let held = self.held_queries.queries.range((agent, 0)..=(agent, u64::MAX));
             for (key, mut request) in
                 held.map(|(key, request)| (*key, *request)).collect::<Vec<_>>()
@@ -113,7 +117,9 @@ impl Lookup {
                 }
             }
         }
-        while let Some(key) = self.held_queries.timers.pop_due(context.io.now.monotonic) {
+        while let Some(key) =
+            self.held_queries.timers.pop_due_within_budget(context.io, Job("lookup timeouts"), 4)
+        {
             let mut request = self.held_queries.queries[&key];
             let status = self.held_queries.decide_answer(context, witness, &mut request).status;
             self.release_query(context, witness, key, status);

@@ -283,8 +283,9 @@ impl Sessions {
         witness: &mut Witness,
         views: &mut Views,
     ) {
-        let now = context.io.now.monotonic;
-        while let Some(timer) = self.timers.pop_due(now) {
+        while let Some(timer) =
+            self.timers.pop_due_within_budget(context.io, Job("session timeouts"), 1)
+        {
             match timer {
                 Timer::DiscardLogins => self.wake_all_logins(),
                 Timer::Counters | Timer::Handover | Timer::Stop => {}

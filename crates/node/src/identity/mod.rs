@@ -29,7 +29,7 @@ use zoweave_protocol::send_identity::SendIdentity;
 use zoweave_protocol::session_log::{LoggedClaim, SessionEntry};
 use zoweave_protocol::wire::session::Confirmation;
 use zoweave_protocol::{AgentId, DecryptionKey, Instant, KeyEvent, StateVersion, Timestamp};
-use zoweave_runtime::scheduling::{Cost, Job};
+use zoweave_runtime::scheduling::Job;
 use zoweave_runtime::{LinkId, Store, Timers};
 
 pub use self::agent::{Agent, Attached};
@@ -338,10 +338,8 @@ impl Identity {
 
     pub(crate) fn flush(&mut self, context: &mut Context, links: &mut Links) {
         self.sessions.flush(context, links, &self.keys);
-        let now = context.io.now.monotonic;
-        while self.timers.next().is_some_and(|time| time <= now)
-            && context.io.budget.try_charge(Job("rotation timeouts"), Cost::of_rows(1))
-            && let Some(timer) = self.timers.pop_due(now)
+        while let Some(timer) =
+            self.timers.pop_due_within_budget(context.io, Job("rotation timeouts"), 1)
         {
             self.handle_timer(context, timer);
         }

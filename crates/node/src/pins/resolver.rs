@@ -15,6 +15,7 @@ use zoweave_protocol::wire::lookup::{
     MAX_QUERY_COUNT, PageCursor, Query, QueryMode, Submission,
 };
 use zoweave_protocol::{AgentId, HubId, Instant, KeyEvent, Notice, Tip};
+use zoweave_runtime::scheduling::Job;
 use zoweave_runtime::{LinkId, RequestId, Timers};
 
 use super::commands::Report;
@@ -247,7 +248,9 @@ impl Pins {
     }
 
     pub(super) fn handle_lookup_timeouts(&mut self, context: &mut Context) {
-        while let Some(key) = self.resolver.timers.pop_due(context.io.now.monotonic) {
+        while let Some(key) =
+            self.resolver.timers.pop_due_within_budget(context.io, Job("lookup timeouts"), 2)
+        {
             if !self.query_cosigners(context, key) {
                 self.finish_lookup(context, key, LookupResult::TimedOut);
             }

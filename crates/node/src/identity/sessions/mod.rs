@@ -21,7 +21,7 @@ use zoweave_protocol::session_log::{SessionEntry, SessionReport};
 use zoweave_protocol::wire::SessionFrame;
 use zoweave_protocol::wire::session::Confirmation;
 use zoweave_protocol::{AgentId, Epoch, HubId, Instant, StateVersion};
-use zoweave_runtime::scheduling::{Coalescer, Cost, Job};
+use zoweave_runtime::scheduling::{Coalescer, Job};
 use zoweave_runtime::{LinkId, Timers};
 
 use self::grants::{GrantState, LoginQueue};
@@ -266,11 +266,7 @@ impl Sessions {
             leaving_links.iter().for_each(|&link| context.io.send(link, SessionFrame::Leave));
         }
         self.refresh_after_clock_step(context);
-        let now = context.io.now.monotonic;
-        while self.timers.next().is_some_and(|time| time <= now)
-            && context.io.budget.try_charge(TIMEOUTS, Cost::of_rows(1))
-            && let Some(timer) = self.timers.pop_due(now)
-        {
+        while let Some(timer) = self.timers.pop_due_within_budget(context.io, TIMEOUTS, 1) {
             match timer {
                 Timer::Login(id) => self.detach(context, id),
                 Timer::RefreshNotices => self.begin_notice_check(context),

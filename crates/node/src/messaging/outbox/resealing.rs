@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::{AgentId, Instant, MessageId};
+use zoweave_runtime::scheduling::Job;
 use zoweave_runtime::{Store, Timers};
 
 use super::Outbox;
@@ -71,7 +72,9 @@ impl Outbox {
                 timers.set(agent, now);
             }
         }
-        while let Some(agent) = timers.pop_due(now) {
+        while let Some(agent) =
+            timers.pop_due_within_budget(services.context.io, Job("resealing checks"), 1)
+        {
             let backlog = &mut backlogs[&agent];
             let (is_attached, mut position_sum) = (services.is_attached(agent), 0);
             backlog.streams.retain(|(key, last)| {
