@@ -1,6 +1,6 @@
 # 59.3 A restart repeats the recovery of an agent that awaits a bound on its lost rotations
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -16,8 +16,8 @@ A node and most of its group were restored, so an agent waits for `agent recover
 
 ## Fix
 
-None yet. The agent's row in `RESTORED_LOGS` could store that, which changes the store format. The next restore must clear it.
+The agent's row in `RESTORED_LOGS` stores whether it has recovered, and the next restore mark clears that. A migration gives older rows the value false.
 
 ## Tests
 
-`restart_repeats_no_recovery_of_an_agent_that_awaits_a_bound` in `crates/sim/tests/scripted/identity/group_restores.rs` is an expected failure.
+`restart_repeats_no_recovery_of_an_agent_that_awaits_a_bound` in `crates/sim/tests/scripted/identity/group_restores.rs`.

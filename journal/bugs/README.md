@@ -21,7 +21,6 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [42.4](42.4-shared-clock-correction-expires-request.md) The correction of a host's slow clock expires a live request
 - [55.1](55.1-joined-group-counts-as-restored.md) A new group counts as restored if its cosigners ever were
 - [57.3](57.3-cosigners-restore-fails-crashed-nodes-mail.md) The restore of four cosigners fails the waiting mail of a node that only crashed
-- [59.3](59.3-restart-repeats-recovery.md) A restart repeats the recovery of an agent that awaits a bound on its lost rotations
 
 ## Partly fixed
 
@@ -369,6 +368,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [58.8](58.8-emergency-rotation-discards-lost-mail.md) A restore and an emergency rotation discard mail without a dead letter
 - [59.1](59.1-finished-message-waits-behind-gap.md) A restored inbox counts a finished message that it never offers
 - [59.2](59.2-pre-vote-restarts-before-far-reply.md) A group with a round trip of over 1 s starts no view after a cold start
+- [59.3](59.3-restart-repeats-recovery.md) A restart repeats the recovery of an agent that awaits a bound on its lost rotations
 - [60.1](60.1-cold-start-during-drain-withholds-notices.md) A cold start during a drain withholds the notices of attached agents
 - [60.2](60.2-drained-hub-does-not-add-lost-agent.md) A drained hub does not add an agent that its group has lost
 - [60.3](60.3-drained-group-of-two-serves-nobody.md) A group that shrinks to two during a drain attaches no agent

@@ -36,4 +36,5 @@ pub const MIGRATIONS: &[Migration] = &[
     transcript_migrations::SORT_UNREAD_UPDATES,
     transcript_migrations::APPEND_UNREAD_UPDATES,
     transcript_migrations::APPEND_READ_RESULTS,
+    crate::identity::RESTORED_LOG_MIGRATION,
 ];

@@ -37,7 +37,9 @@ use self::cosigners::Cosigners;
 use self::enrollments::Enrollments;
 use self::keys::{Controller, Keys, Phase, RecoveryCause, RotationRequest};
 use self::move_preparations::MovePreparations;
-pub(crate) use self::owner_proofs::{MAX_LOST_ROTATION_COUNT, raise_rotation_bound};
+pub(crate) use self::owner_proofs::{
+    MAX_LOST_ROTATION_COUNT, RESTORED_LOG_MIGRATION, raise_rotation_bound,
+};
 use self::sessions::Sessions;
 use crate::keyring::Change;
 use crate::keyring::writer::WriteOwner;

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use zoweave_protocol::wire::session::KeyProof;
 use zoweave_protocol::{AgentId, OwnerTag, RotationSecret, SigningKey, parallel};
-use zoweave_runtime::store::RestoreMark;
+use zoweave_runtime::store::{Migration, RestoreMark};
 use zoweave_runtime::{Store, Table};
 
 use super::Identity;
@@ -24,14 +24,23 @@ use crate::{Context, Event, table_ids};
 pub(crate) const MAX_LOST_ROTATION_COUNT: u32 = 4096;
 
 const RESTORE_MARK: RestoreMark = RestoreMark::new("key-logs");
-/// The agents that have not attached since a known restore of this node.
-const RESTORED_LOGS: Table<AgentId, ()> = Table::new(table_ids::RESTORED_LOGS);
+/// The agents that have not attached since a known restore of this node, and whether each has recovered since.
+const RESTORED_LOGS: Table<AgentId, bool> = Table::new(table_ids::RESTORED_LOGS);
 /// The row exists from a known restore until an agent attaches at the default hub, or the operator
 /// gives a bound. Meanwhile that hub's group may have lost the same agents as the node.
 const UNCHECKED_RESTORE: Table<(), ()> = Table::new(table_ids::UNCHECKED_RESTORE);
 /// By secret, the highest `lost_rotation_count` that an agent has repeated. The access list has a
 /// copy, which survives the next restore.
 const ROTATION_BOUNDS: Table<OwnerTag, u32> = Table::new(table_ids::ROTATION_BOUNDS);
+
+pub const RESTORED_LOG_MIGRATION: Migration = Migration {
+    format_version: 4,
+    name: "add_recovery_flags_to_restored_logs",
+    run_batch: |batch| {
+        const OLD_RESTORED_LOGS: Table<AgentId, ()> = Table::new(table_ids::RESTORED_LOGS);
+        batch.rewrite_rows(&OLD_RESTORED_LOGS, |store, id, ()| mark_restored_log(store, id))
+    },
+};
 
 /// What an agent lacks after its hub has asked for an owner proof.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -52,8 +61,15 @@ pub(super) fn apply_restore_mark(store: &mut Store, keys: &Keys) {
     }
 }
 
-pub(super) fn mark_restored_log(store: &mut Store, id: AgentId) {
-    store.put(&RESTORED_LOGS, &id, &());
+fn mark_restored_log(store: &mut Store, id: AgentId) {
+    store.put(&RESTORED_LOGS, &id, &false);
+}
+
+/// `is_known_stale` says that the cause of the recovery shows a restore.
+pub(super) fn record_recovery(store: &mut Store, id: AgentId, is_known_stale: bool) {
+    if is_known_stale || store.contains(&RESTORED_LOGS, &id) {
+        store.put(&RESTORED_LOGS, &id, &true);
+    }
 }
 
 pub(super) fn unmark_restored_log(store: &mut Store, id: AgentId) {
@@ -141,7 +157,7 @@ impl Identity {
         // The group cannot tell what a restored node has lost, so its tasks end now.
         if state == OwnerProofState::MissingRotationBound
             && !may_be_forgotten
-            && !self.keys[id].has_recovered_since_start()
+            && context.io.store.get(&RESTORED_LOGS, &id) != Some(true)
         {
             self.keys[id].require_recovery(context, RecoveryCause::Stale);
         }

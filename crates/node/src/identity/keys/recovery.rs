@@ -19,7 +19,7 @@ use zoweave_runtime::token_bucket::Rate;
 
 use super::tables::StoredPhase;
 use super::{Controller, Keys, Phase, RecoveryCause, RotationRequest, SigningPermit};
-use crate::identity::owner_proofs::mark_restored_log;
+use crate::identity::owner_proofs::record_recovery;
 use crate::keyring::Change;
 use crate::{Context, Event};
 
@@ -286,9 +286,7 @@ impl Keys {
     /// Makes this step the recovery commit. The caller stores the rotation to the fence in it too.
     pub fn commit_recovery(&mut self, context: &mut Context, id: AgentId) {
         let Some(&Recovery { cause, .. }) = self[id].recovery() else { return };
-        if self[id].is_known_stale() {
-            mark_restored_log(&mut context.io.store, id);
-        }
+        record_recovery(&mut context.io.store, id, self[id].is_known_stale());
         self.adopt_later_events(context, id);
         let controller = &mut self[id];
         controller.phase = Phase::Active;

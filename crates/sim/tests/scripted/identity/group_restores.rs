@@ -164,7 +164,6 @@ fn rollback_of_all_signers_that_leaves_no_evidence_is_detected() {
 }
 
 #[test]
-#[should_panic(expected = "bug 59.3: ")]
 fn restart_repeats_no_recovery_of_an_agent_that_awaits_a_bound() {
     let (mut simulation, alice, node_backup) = start_with_stopped_owner(3);
     let backups = take_backups(&mut simulation, &[0, 1, 2], true);
@@ -181,7 +180,12 @@ fn restart_repeats_no_recovery_of_an_agent_that_awaits_a_bound() {
     simulation.restart_host(NODE, StopKind::Kill);
     simulation.run_for(WAIT);
 
-    assert_eq!(count_alerts(&simulation), 1, "bug 59.3: the node reports a second restore");
+    assert_eq!(count_alerts(&simulation), 1, "the node reports a second restore");
+
+    let later_backup = simulation.take_backup(NODE);
+    simulation.restore_host(NODE, &later_backup.with_restore_mark());
+    simulation.run_for(WAIT);
+    assert_eq!(count_alerts(&simulation), 2);
 }
 
 #[test]
