@@ -10,7 +10,7 @@ use zoweave_client::types::{
 use zoweave_protocol::Instant;
 use zoweave_runtime::RequestId;
 use zoweave_runtime::machine::DISK_STALL_THRESHOLD;
-use zoweave_runtime::scheduling::{Coalescer, Spacing};
+use zoweave_runtime::scheduling::{Coalescer, Cost, Job, Spacing};
 
 use super::Services;
 use super::discovery::Discovery;
@@ -23,13 +23,54 @@ const STATUS_SPACING: Spacing = Spacing {
     per_item: Duration::from_micros(5),
     max: Duration::from_secs(1),
 };
+const COUNTING: Job = Job("status");
+/// So many agents cost about as much as 16 rows.
+const PAGE_LENGTH: usize = 64;
 
 /// The requests that share the next status.
 #[derive(Default)]
 pub(super) struct StatusRequests {
     requests: Vec<RequestId>,
+    scan: Option<AgentScan>,
     scans: Coalescer,
     was_ready: bool,
+}
+
+/// A pass over all agents, which can take several steps.
+#[derive(Default)]
+struct AgentScan {
+    /// Those that preceded the pass.
+    requests: Vec<RequestId>,
+    next_index: usize,
+    agent_counts: BTreeMap<AgentState, u64>,
+    rotating_agent_count: usize,
+    agent_reason: Option<String>,
+    has_running_login: bool,
+}
+
+impl AgentScan {
+    /// Returns false if the step's budget ends first.
+    fn advance(&mut self, services: &mut Services) -> bool {
+        while let Some(agent) = services.identity.get_agent_at(self.next_index) {
+            if self.next_index % PAGE_LENGTH == PAGE_LENGTH - 1
+                && !services.context.io.budget.try_charge(COUNTING, Cost::of_rows(16))
+            {
+                return false;
+            }
+            self.next_index += 1;
+            let state = agent.state();
+            *self.agent_counts.entry(state).or_default() += 1;
+            self.rotating_agent_count +=
+                usize::from(agent.controller.is_rotating() || agent.controller.lacks_secret);
+            if self.agent_reason.is_none() {
+                self.agent_reason = agent.explain_wait(services.links);
+            }
+            self.has_running_login = self.has_running_login
+                || (matches!(state, AgentState::Attaching | AgentState::Recovering)
+                    && agent.explain_wait(services.links).is_none());
+        }
+        true
+    }
 }
 
 impl StatusRequests {
@@ -40,17 +81,22 @@ impl StatusRequests {
     pub fn flush(&mut self, services: &mut Services, discovery: &Discovery) {
         let now = services.context.io.now.monotonic;
         if self.next_timeout().is_some_and(|time| time <= now) {
-            let status = services.describe_node(discovery, self.was_ready);
-            self.was_ready |= status.ready;
+            let requests = std::mem::take(&mut self.requests);
+            self.scan = Some(AgentScan { requests, ..AgentScan::default() });
             self.scans.record_batch(STATUS_SPACING, now, services.identity.keys.iter().len());
-            for request in self.requests.drain(..) {
+        }
+        if let Some(mut scan) = self.scan.take_if(|scan| scan.advance(services)) {
+            let requests = std::mem::take(&mut scan.requests);
+            let status = services.describe_node(discovery, scan, self.was_ready);
+            self.was_ready |= status.ready;
+            for request in requests {
                 services.context.io.reply_early(request, status.clone().into());
             }
         }
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
-        (!self.requests.is_empty()).then(|| self.scans.next_batch_time())
+        (self.scan.is_none() && !self.requests.is_empty()).then(|| self.scans.next_batch_time())
     }
 }
 
@@ -60,19 +106,15 @@ impl Services<'_, '_> {
     }
 
     /// `was_ready` is whether an earlier status of this process was `ready`.
-    fn describe_node(&mut self, discovery: &Discovery, was_ready: bool) -> NodeStatus {
-        let (mut agent_counts, mut rotating_agent_count) = (BTreeMap::new(), 0);
-        let (mut agent_reason, mut has_running_login) = (None, false);
-        for agent in self.identity.list_agents() {
-            let state = agent.state();
-            *agent_counts.entry(state).or_default() += 1;
-            rotating_agent_count +=
-                usize::from(agent.controller.is_rotating() || agent.controller.lacks_secret);
-            agent_reason = agent_reason.or_else(|| agent.explain_wait(self.links));
-            has_running_login = has_running_login
-                || (matches!(state, AgentState::Attaching | AgentState::Recovering)
-                    && agent.explain_wait(self.links).is_none());
-        }
+    fn describe_node(
+        &mut self,
+        discovery: &Discovery,
+        scan: AgentScan,
+        was_ready: bool,
+    ) -> NodeStatus {
+        let AgentScan {
+            agent_counts, rotating_agent_count, agent_reason, has_running_login, ..
+        } = scan;
         let has_state = |state| agent_counts.contains_key(&state);
         let access_reason = explain_access_wait(self.context);
         let default_hub = self.identity.keys.secrets.default_hub();

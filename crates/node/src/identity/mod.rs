@@ -96,6 +96,11 @@ impl Identity {
         Some(self.build_agent(self.keys.get(id)?))
     }
 
+    /// Agents keep their index, and new ones get the next.
+    pub fn get_agent_at(&self, index: usize) -> Option<Agent<'_>> {
+        Some(self.build_agent(self.keys.get_at(index)?))
+    }
+
     pub fn list_agents(&self) -> impl Iterator<Item = Agent<'_>> {
         self.keys.iter().map(|controller| self.build_agent(controller))
     }

@@ -57,6 +57,10 @@ impl Keys {
         self.controllers.get(&id)
     }
 
+    pub fn get_at(&self, index: usize) -> Option<&Controller> {
+        Some(self.controllers.get_index(index)?.1)
+    }
+
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &Controller> {
         self.controllers.values()
     }

@@ -151,11 +151,13 @@ impl Keys {
     /// Says what the node cannot finish until it gets a rotation secret.
     pub fn diagnose_missing_secret(&self) -> Option<String> {
         let revocations = &self.secrets.revocations;
-        let stalled = self.iter().filter(|controller| {
-            let is_revoked = revocations.is_secret_revoked(controller.registration().owner_tag)
-                || revocations.is_key_revoked(controller.id(), controller.tip().sequence_number);
-            is_revoked && controller.lacks_secret && matches!(controller.phase(), Phase::Active)
-        });
+        let stalled =
+            self.iter().filter(|controller| controller.lacks_secret).filter(|controller| {
+                let is_revoked = revocations.is_secret_revoked(controller.registration().owner_tag)
+                    || revocations
+                        .is_key_revoked(controller.id(), controller.tip().sequence_number);
+                is_revoked && matches!(controller.phase(), Phase::Active)
+            });
         let problem = match (stalled.count(), self.unnamed_agent_count) {
             (0, 0) => return None,
             (0, count) => format!("the hubs list {count} agents that the node's data lacks"),
