@@ -83,6 +83,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [node-cost](node-cost.md) | What a lone message costs its two nodes |
 | [hub-wake-ups](hub-wake-ups.md) | Fewer packets and wake-ups at hubs |
 | [cpu-per-message](cpu-per-message.md) | The store's rows, the allocator, and what a saturated node still spends |
+| [several-cores](several-cores.md) | The machine's own thread, paced steps, and what a busy hub still spends |
 | [inline-syncs](inline-syncs.md) | What a sync costs, and which thread makes it |
 | [hub-memory](hub-memory.md) | Where a hub's memory went |
 | [backlog-drain](backlog-drain.md) | Draining a backlog of distinct pairs |
