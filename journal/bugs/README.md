@@ -373,3 +373,4 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [60.2](60.2-drained-hub-does-not-add-lost-agent.md) A drained hub does not add an agent that its group has lost
 - [60.3](60.3-drained-group-of-two-serves-nobody.md) A group that shrinks to two during a drain attaches no agent
 - [60.4](60.4-waiting-rotation-hides-restore-reason.md) A waiting rotation hides the need for `--lost-rotations`
+- [62.1](62.1-new-invitation-gets-no-tickets.md) A node with a new invitation from a drained hub gets no tickets

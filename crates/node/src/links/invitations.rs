@@ -25,6 +25,8 @@ impl Links {
             self.groups[group_index].last_error = Some(String::new());
             self.close_link(context, SlotId { group_index, index: 0 }, "new invitation");
             self.groups[group_index].last_error = None;
+            let standby = self.groups[group_index].standbys.swap_remove(&home);
+            standby.and_then(|standby| standby.link).inspect(|&link| context.io.close(link));
         }
         self.set_invitation(context, invitation);
         self.connect_to_group(home);

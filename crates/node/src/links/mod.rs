@@ -309,6 +309,10 @@ impl Links {
         match (frame, self.get_hub(link)) {
             (TunnelFrame::Tickets(tickets), Some(hub)) if hub.member == hub.home => {
                 let group = &mut self.groups[&hub.home];
+                // The link has joined with another invitation, and the next one gets usable tickets.
+                if tickets.iter().any(|ticket| ticket.invitation != group.invitation.id) {
+                    return context.io.close(link);
+                }
                 tickets::store_tickets(context, &group.invitation, tickets);
                 group.tickets = tickets::load_tickets(context, &group.invitation);
             }

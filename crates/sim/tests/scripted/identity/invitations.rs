@@ -3,7 +3,7 @@
 use zoweave_node::keyring::{JournalEntry, KeyringStorage};
 use zoweave_protocol::Invitation;
 
-use super::moves::move_agent;
+use super::moves::{build_move, move_agent};
 use super::*;
 
 fn revoke_invitation(simulation: &mut Simulation, hub: usize, invitation: &Invitation) {
@@ -80,4 +80,24 @@ fn move_with_a_revoked_invitation_fails_although_the_node_has_a_link() {
     assert_eq!(simulation.get_agent_info(&moved).state, AgentState::Attached);
     assert_attached_after_restart(&mut simulation, SECOND);
     assert!(!is_task_ended(&mut simulation, &moved, task));
+}
+
+#[test]
+fn new_invitation_from_a_drained_hub_gets_tickets() {
+    let (mut simulation, alice, bob) = start_with_agents();
+    simulation.set_drained(0, true);
+    simulation.run_for(3 * SECOND);
+    let cosigners = Vec::from_iter((1..simulation.hub_count()).map(Host::Hub));
+    simulation.partition_hosts(&[NODE], &cosigners);
+    cosigners.iter().for_each(|&cosigner| simulation.cut_links(NODE, cosigner));
+    simulation.run_for(SECOND / 10);
+
+    let command = build_move(&mut simulation, &[&alice], 0, false);
+    simulation.submit_command(0, command);
+    simulation.run_for(SECOND);
+    simulation.heal_partitions();
+    simulation.run_for(10 * SECOND);
+
+    assert_eq!(simulation.get_agent_info(&alice).state, AgentState::Attached);
+    assert_messages_flow(&mut simulation, &alice, &bob);
 }
