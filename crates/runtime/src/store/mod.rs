@@ -98,6 +98,10 @@ pub(crate) trait Backend: Send {
 
     /// Makes `write` visible to reads.
     fn apply(&mut self, write: Write);
+
+    fn awaits_checkpoint(&self) -> bool {
+        false
+    }
 }
 
 pub struct Store {
@@ -175,6 +179,12 @@ impl Store {
         limit: usize,
     ) -> Vec<(K, V)> {
         self.scan_rows(table, table.encode_prefix_range(prefix), Direction::Ascending, limit)
+    }
+
+    /// Returns whether the recent writes fill their memory. Bulk writes should then wait, or the
+    /// store stops the whole machine until its checkpoint ends. No input reports a change.
+    pub fn awaits_checkpoint(&self) -> bool {
+        self.backend.awaits_checkpoint()
     }
 
     /// Returns the read error that poisoned the store.

@@ -4,13 +4,14 @@
 //! last commit after any crash or restore, and no part is read twice to verify the digest.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use sha2::digest::common::hazmat::SerializableState;
 use sha2::{Digest, Sha256};
-use zoweave_protocol::FailureReason;
 use zoweave_protocol::file::{FILE_PART_BYTES, compute_part_length};
 use zoweave_protocol::file_transfer::MAX_WINDOW_PARTS;
+use zoweave_protocol::{FailureReason, Instant};
 use zoweave_runtime::machine::WorkerTask;
 use zoweave_runtime::scheduling::{Cost, Job};
 
@@ -20,6 +21,8 @@ use crate::Context;
 
 /// Other messages wait for the step that stores them, and for its sync.
 const MAX_PARTS_PER_TASK: usize = 8;
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 const JOB: Job = Job("file assembly");
 
 /// The parts of one file that are not yet stored.
@@ -29,6 +32,12 @@ pub(super) struct Assembly {
     next_index: u64,
     parts: BTreeMap<u64, Bytes>,
     task: Option<WorkerTask<HashedParts>>,
+}
+
+/// A wait for the store's checkpoint. Further parts would make the store stop other messages too.
+pub(super) struct Pause {
+    started_at: Instant,
+    pub retry_at: Instant,
 }
 
 struct HashedParts {
@@ -80,9 +89,18 @@ impl Files {
     }
 
     pub(super) fn store_hashed_parts(&mut self, context: &mut Context) {
+        let paused_at = self.assembly_pause.take().map(|pause| pause.started_at);
         // In reverse, since a removal moves the last assembly.
         for position in (0..self.assemblies.len()).rev() {
             let key = *self.assemblies.get_index(position).expect("position is in range").0;
+            if context.io.store.awaits_checkpoint() {
+                let now = context.io.now.monotonic;
+                let started_at = paused_at.unwrap_or(now);
+                let delay =
+                    (now.duration_since(started_at) / 8).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+                self.assembly_pause = Some(Pause { started_at, retry_at: now + delay });
+                return;
+            }
             self.continue_assembly(context, key);
         }
     }

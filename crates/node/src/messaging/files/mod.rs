@@ -38,7 +38,7 @@ use zoweave_runtime::store::StoreError;
 use zoweave_runtime::{RequestId, Store};
 
 use self::admission::Admission;
-use self::assembly::Assembly;
+use self::assembly::{Assembly, Pause};
 use self::commands::FileCommands;
 use self::fetching::Fetching;
 pub use self::inspection::{count_file_rows, read_files};
@@ -63,6 +63,7 @@ pub(super) struct Files {
     references: BTreeMap<BodyKey, Reference>,
     admission: Admission,
     assemblies: HashMap<FileKey, Assembly>,
+    assembly_pause: Option<Pause>,
     retention: Retention,
     /// The envelopes of this step.
     arrivals: Vec<(EnvelopeHeader, Arrival)>,
@@ -157,6 +158,7 @@ impl Files {
             && self.changed_messages.is_empty());
         let timeouts = [
             has_changes.then(Instant::default),
+            self.assembly_pause.as_ref().map(|pause| pause.retry_at),
             self.admission.next_timeout(),
             self.retention.next_timeout(),
         ];

@@ -10,6 +10,7 @@ use super::memtable::Memtable;
 use super::merge::MergedCursor;
 use super::run::Value;
 use super::tree_reader::TreeReader;
+use super::writer::MAX_MEMTABLE_BYTES;
 use crate::store::{
     Backend, Direction, EncodedValue, KeyRange, Row, StoreError, ValueSource, Write,
 };
@@ -86,6 +87,11 @@ impl Reader {
 }
 
 impl Backend for Reader {
+    fn awaits_checkpoint(&self) -> bool {
+        let layers = self.layers.lock();
+        layers.frozen.is_some() && layers.active.memory_bytes() >= MAX_MEMTABLE_BYTES
+    }
+
     fn get(&self, key: &[u8], read_value: &mut dyn FnMut(EncodedValue)) -> Result<(), StoreError> {
         let layers = self.layers.lock();
         if let Some(value) = layers.find_in_memtables(key) {

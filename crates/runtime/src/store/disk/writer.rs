@@ -19,7 +19,7 @@ use super::tree_reader::TreeReader;
 use crate::store::{Batch, CommitNumber, Reserve, Store, StoreError};
 
 /// A generation ends when its rows take this much memory.
-const MAX_MEMTABLE_BYTES: usize = 16 << 20;
+pub(super) const MAX_MEMTABLE_BYTES: usize = 16 << 20;
 /// A generation ends at this log size, which bounds the replay at the next start.
 const MAX_GENERATION_BYTES: usize = 32 << 20;
 /// A generation of this size also ends after [`CHECKPOINT_DELAY`], so idle stores stay small.
