@@ -203,6 +203,15 @@ impl Files {
         self.retention.schedule_check(key);
     }
 
+    /// Says how far the recipient has fetched the file of the message at `position`, until it has all.
+    pub fn describe_transfer(&self, position: u64) -> Option<String> {
+        let Reference { file, peer, .. } = self.references.get(&BodyKey::Outbox { position })?;
+        let sent_bytes = self.entries[file].sent_bytes.get(peer).copied().unwrap_or(0);
+        (1..file.size_bytes)
+            .contains(&sent_bytes)
+            .then(|| "the recipient's node to fetch the rest of its file".into())
+    }
+
     /// Returns the file that `agent` has a pending message with for `recipient`.
     pub(super) fn find_sent_file(
         &self,

@@ -233,6 +233,8 @@ impl Outbox {
             | WaitCause::RecipientHubRecovering => get_hub_name(services, stream.hub),
             _ => None,
         };
+        let transfer = (services.files.describe_transfer(message.position))
+            .filter(|_| matches!(cause, WaitCause::Queued | WaitCause::InTransit));
         let separator = if cause == WaitCause::SenderNotAttached { ";" } else { ", because" };
         let wait = WaitInfo {
             hop: cause.hop(),
@@ -244,7 +246,7 @@ impl Outbox {
         Some((
             wait,
             detail.map_or_else(
-                || cause.description().into(),
+                || transfer.unwrap_or_else(|| cause.description().into()),
                 |detail| format!("{}{separator} {detail}", cause.description()),
             ),
         ))

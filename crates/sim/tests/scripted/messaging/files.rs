@@ -137,6 +137,33 @@ fn transfer_fills_a_slow_link_and_transmits_each_part_once() {
 }
 
 #[test]
+fn sender_says_that_the_file_is_in_transit() {
+    let mut transfer = FileTransfer::start_halfway(None);
+    let command = OutboxCommand::Get(transfer.get_message_key());
+    let info: MessageInfo = transfer.simulation.call_node(0, command);
+    assert!(info.waiting_for.unwrap().contains("its file"));
+}
+
+#[test]
+fn transcript_keeps_a_file_only_until_it_is_read() {
+    let (mut simulation, alice, bob) = start_pair();
+    let (task, request) = simulation.open_task(&alice, &bob, "request");
+    simulation.assert_delivered(request);
+    let payload = build_file_payload("result", 100);
+    let (file, _) = get_address(&alice, &payload);
+    let state = Some(TaskState::Completed);
+    let update = zoweave_client::types::UpdateTaskRequest { state, payload, ..Default::default() };
+    let result = simulation.send_request(&bob, MessageRequest::UpdateTask(task, update));
+    simulation.assert_delivered(result);
+    simulation.run_for(UNREAD_RETENTION);
+
+    let reply = simulation.call_node(0, FilesCommand::ReadPart { file, index: 0 });
+    assert!(matches!(reply, Reply::FilePart(bytes) if bytes.len() == 100));
+    simulation.run_for(Duration::from_secs(16));
+    assert_eq!(list_files(&mut simulation, 0), []);
+}
+
+#[test]
 fn later_messages_of_the_same_stream_pass_a_file() {
     let FileTransfer { mut simulation, alice, bob, message, .. } =
         FileTransfer::start_halfway(None);
