@@ -2,6 +2,7 @@
 
 import { createHash } from "node:crypto";
 import { type FileHandle, lstat, open, rename, rm, stat } from "node:fs/promises";
+import { setImmediate as nextIteration } from "node:timers/promises";
 import { basename, dirname, join } from "node:path";
 
 import { ApiError, throwAsSubmitted, unwrapError, ZoweaveError } from "./errors.js";
@@ -18,6 +19,8 @@ import {
 
 /** A multiple of the node's part size. */
 const CHUNK_BYTES = 4 << 20;
+/** A download syncs in the background, so that the last sync has little left to do. */
+const SYNC_INTERVAL_BYTES = 16 * CHUNK_BYTES;
 /** How long one call is repeated while the node is unreachable or busy. */
 const RETRY_TIMEOUT_MS = 300_000;
 
@@ -130,13 +133,21 @@ async function downloadContent(
 ): Promise<void> {
   const path = `/v1/agents/${agent}/files/${sha256}/content?max_bytes=${CHUNK_BYTES}`;
   const hash = createHash("sha256");
-  let chunk: Uint8Array = new Uint8Array();
+  let [chunk, sync]: [Uint8Array, Promise<void>?] = [new Uint8Array()];
   for (let offset = 0; offset < sizeBytes; offset += CHUNK_BYTES) {
     const download = retryCall(() => transport.fetchBytes(`${path}&offset=${offset}`));
-    [chunk] = await Promise.all([download, output.writeFile(chunk)]);
-    hash.update(chunk);
+    // Hashing blocks this thread, so the request must leave first.
+    const hashing = nextIteration(chunk).then((bytes) => hash.update(bytes));
+    [chunk] = await Promise.all([download, output.writeFile(chunk), hashing]);
+    if (offset > 0 && offset % SYNC_INTERVAL_BYTES === 0) {
+      await sync;
+      sync = output.datasync();
+      // Its error is thrown where it is awaited.
+      sync.catch(() => {});
+    }
   }
-  await output.writeFile(chunk);
+  await Promise.all([output.writeFile(chunk), sync]);
+  hash.update(chunk);
   if (hash.digest("hex") !== sha256) {
     throw new ZoweaveError(`the downloaded content does not have the sha256 ${sha256}`);
   }

@@ -17,7 +17,7 @@ use crate::types::{
     Address, ErrorCode, FileDigest, FileInfo, FileStatus, ListQuery, MessageId, Name, Page,
     Payload, ReceivedMessage, SendRequest,
 };
-use crate::{Agent, Client, Error, Result, generate_name, lock_mutex};
+use crate::{Agent, Client, Error, Result, SyncingFile, generate_name, lock_mutex};
 
 /// A multiple of the node's part size.
 const CHUNK_BYTES: u64 = 8 << 20;
@@ -187,10 +187,11 @@ impl ReceivedMessage {
         });
         let Some(temporary_file) = temporary_file.await? else { return Ok(()) };
         let (file, temporary_path) = temporary_file.into_parts();
+        let file = SyncingFile::new(file);
         let (file, payload) =
             (self.write_content(client, file, report_offset).await?, self.payload.clone());
         run_file_operation(subject, move || {
-            file.sync_all()?;
+            file.finish()?;
             match temporary_path.persist_noclobber(&path) {
                 Err(_) if path.exists() => compare_existing_file(&path, &payload),
                 Ok(()) if cfg!(unix) => File::open(get_directory(&path))?.sync_all(),

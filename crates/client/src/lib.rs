@@ -16,6 +16,7 @@ mod retry;
 mod server;
 #[doc(hidden)]
 pub mod stream_frame;
+mod syncing_file;
 mod task;
 mod tracker;
 mod transcripts;
@@ -31,6 +32,7 @@ pub use events::{EventConnection, EventStream};
 pub use files::LocalFile;
 pub use retry::retry_call;
 pub use server::{HandlerError, Server, ServerBuilder};
+pub use syncing_file::SyncingFile;
 pub use task::{ResumeOptions, Task};
 pub use transport::Client;
 

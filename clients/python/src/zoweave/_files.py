@@ -115,7 +115,7 @@ async def _download_content(transport: Transport, agent: str, file: File, output
 def _store_chunk(
     output: BinaryIO, update_digest: Callable[[bytes], None], chunk: bytes
 ) -> list[Awaitable[object]]:
-    return [asyncio.to_thread(output.write, chunk), asyncio.to_thread(update_digest, chunk)]
+    return [asyncio.to_thread(_write_chunk, output, chunk), asyncio.to_thread(update_digest, chunk)]
 
 
 async def _gather_all(*calls: Awaitable[Any]) -> list[Any]:
@@ -157,6 +157,14 @@ def _read_chunk(source: BinaryIO, offset: int, length: int) -> bytes:
     if len(chunk := source.read(length)) < length:
         raise OSError(f"{source.name} was truncated during its upload")
     return chunk
+
+
+def _write_chunk(output: BinaryIO, chunk: bytes) -> None:
+    output.write(chunk)
+    # Linux then starts writing to the disk, so the last sync has little left to do.
+    if chunk and hasattr(os, "posix_fadvise"):
+        offset = output.tell() - len(chunk)
+        os.posix_fadvise(output.fileno(), offset, len(chunk), os.POSIX_FADV_DONTNEED)
 
 
 def _is_saved(target: Path, sha256: str) -> bool:

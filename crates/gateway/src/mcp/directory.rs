@@ -88,8 +88,8 @@ impl FileDirectory {
 }
 
 impl NewFile {
-    pub fn commit(self, file: &File) -> io::Result<()> {
-        file.sync_all()?;
+    /// The content must be durable.
+    pub fn commit(self) -> io::Result<()> {
         let Self { directory, name, temporary_name } = &self;
         rustix::fs::linkat(directory, temporary_name, directory, name, AtFlags::empty())?;
         Ok(rustix::fs::fsync(directory)?)
@@ -148,11 +148,11 @@ mod tests {
         let (directory, path) =
             (FileDirectory::open(root.path()).unwrap(), root.path().join("a/b"));
         let (first, mut file) = directory.create_file(Path::new("./a/b")).unwrap();
-        let (second, other_file) = directory.create_file(&path).unwrap();
+        let (second, _) = directory.create_file(&path).unwrap();
         file.write_all(b"first").unwrap();
         assert!(!path.exists());
-        first.commit(&file).unwrap();
-        assert!(second.commit(&other_file).is_err());
+        first.commit().unwrap();
+        assert!(second.commit().is_err());
         assert_eq!(fs::read_to_string(&path).unwrap(), "first");
         assert_eq!(fs::read_dir(root.path().join("a")).unwrap().count(), 1);
         assert_eq!(directory.open_file(&path).unwrap().1, "b");

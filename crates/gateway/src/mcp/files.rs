@@ -9,7 +9,7 @@ use rmcp::{tool, tool_router};
 use serde::Deserialize;
 use serde_json::json;
 use zoweave_client::types::{ApiError, Payload, SendRequest};
-use zoweave_client::{Error, LocalFile};
+use zoweave_client::{Error, LocalFile, SyncingFile};
 
 use super::messages::{DEFAULT_WAIT_SECONDS, describe_pending_message};
 use super::tool::{
@@ -84,12 +84,12 @@ impl McpServer {
         let message = self.inbox.get_message(&handle)?;
         let (new_file, file) = self.access_path(&path, FileDirectory::create_file)?;
         let save_content = async {
-            let file = message.write_to(self.agent.client(), file).await?;
-            let commit = move || new_file.commit(&file).and(file.metadata());
+            let file = message.write_to(self.agent.client(), SyncingFile::new(file)).await?;
+            let commit = move || file.finish().and_then(|size| new_file.commit().map(|()| size));
             let result = tokio::task::spawn_blocking(commit).await.map_err(|_| Error::Closed)?;
             result.map_err(|error| Error::File(format!("path {path:?}: {error}")))
         };
-        let byte_count = report_progress(&context, save_content).await?.len();
+        let byte_count = report_progress(&context, save_content).await?;
         build_result(json!({ "path": path, "byte_count": byte_count }))
     }
 
