@@ -82,9 +82,9 @@ def prepare_library(deployment: Deployment, language: str) -> SendFile:
 def prepare_command_line(deployment: Deployment) -> SendFile:
     def send_file(path: Path) -> Path:
         output = deployment.output_directory / "file"
-        receive = [EXECUTABLE, "receive", "bob", f"--output-file={output}"]
+        receive = [str(EXECUTABLE), "receive", "bob", f"--output-file={output}"]
         send = [
-            EXECUTABLE,
+            str(EXECUTABLE),
             "send",
             "--from=alice",
             deployment.address,
@@ -201,7 +201,7 @@ def send_small_messages(deployment: Deployment) -> Iterator[list[tuple[float, fl
 
     samples: list[tuple[float, float]] = []
     is_done, thread = threading.Event(), threading.Thread(target=send_messages)
-    receive = [EXECUTABLE, "receive", "bob", "--queue=small", "--follow"]
+    receive = [str(EXECUTABLE), "receive", "bob", "--queue=small", "--follow"]
     with subprocess.Popen(
         receive,
         env=deployment.recipient.environment,

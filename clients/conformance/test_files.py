@@ -7,6 +7,7 @@ import pty
 import random
 import subprocess
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -14,7 +15,7 @@ import httpx
 import pytest
 
 from driver import Driver
-from federation import EXECUTABLE, TIMEOUT, Node, run_zoweave, wait_until
+from federation import EXECUTABLE, TIMEOUT, Node, reserve_port, run_zoweave, wait_until
 from slow_links import Hub, SlowLink, run_slow_federation, run_slow_proxy
 
 PART_BYTES = 256 << 10
@@ -208,6 +209,33 @@ def test_transfer_survives_rotations_and_a_restore_of_its_recipient(
     assert get_stored_bytes(bob_node) >= 4 * PART_BYTES
     assert transfer.finish() == "delivered"
     assert_saved_once(transfer.bob, transfer.source)
+
+
+@only_rust
+@pytest.mark.parametrize("index", [0, 1])
+def test_standby_continues_a_transfer(index: int, transfer: Transfer, tmp_path: Path) -> None:
+    """The standby has the parts from its copy of the store and from later commits."""
+    node, directory = transfer.nodes[index], tmp_path / "standby"
+    with reserve_port() as port, reserve_port() as address, reserve_port() as own_address:
+        run_zoweave(
+            *("node", "replica", "add", node.directory, directory, "--name=second"),
+            *(f"--address=127.0.0.1:{address}", f"--own-address=127.0.0.1:{own_address}"),
+            f"--listen=127.0.0.1:{port}",
+        )
+        command = [str(EXECUTABLE), "node", "run", str(directory), "--stop-on-stdin-close"]
+        with subprocess.Popen(command, stdin=subprocess.PIPE):
+            run_zoweave("node", "replica", "list", directory, "--wait")
+            wait_until(lambda: get_stored_bytes(transfer.nodes[1]) > FILE_BYTES / 3)
+            assert get_stored_bytes(transfer.nodes[1]) < FILE_BYTES
+            node.kill()
+            transfer.link.bytes_per_second = FAST_RATE
+            if index == 1:
+                transfer.bob.kill()
+                node.environment["ZOWEAVE_URL"] = f"{node.url},http://127.0.0.1:{port}"
+                transfer.bob = start_recipient(partial(Driver, "rust"), node, tmp_path / "output")
+            assert_saved_once(transfer.bob, transfer.source)
+            transfer.bob.close()
+    assert transfer.link.byte_count < 1.25 * FILE_BYTES
 
 
 def test_restore_of_the_sender_ends_the_transfer(transfer: Transfer, tmp_path: Path) -> None:
