@@ -99,6 +99,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [task-ownership](task-ownership.md) | Who gets a task's messages |
 | [task-transcript](task-transcript.md) | Transcripts in the node, readers as cursors, and streamed output |
 | [large-payloads](large-payloads.md) | Sending 16 MiB without delaying small messages |
+| [files](files.md) | A file of any size as one message |
 | [other-workloads](other-workloads.md) | Workloads other than steady 1 KiB messages |
 | [sparse-links](sparse-links.md) | What 2,000 nearly idle links cost a hub |
 | [round-trips](round-trips.md) | Warm links, lookups at the sender's hub, and what a failback waits for |
