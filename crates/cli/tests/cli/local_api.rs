@@ -134,7 +134,7 @@ async fn refusals_name_their_cause_and_batch_items_fail_alone() {
     let (_federation, client) = start_federation().await;
     let send = "POST /v1/agents/alice/messages";
     for (target, body, expected_text) in [
-        (send, r#"{"to": "bob", "payload": "hello"}"#, "text, json or base64"),
+        (send, r#"{"to": "bob", "payload": "hello"}"#, "text, json, base64 or file"),
         (send, r#"{"to": "bob", "payload": {"text": ""}, "ttl": 1}"#, "unknown field `ttl`"),
         (send, r#"{"to": "bob", "payload": {"text": ""}, "ttl_ms": 0}"#, "ttl_ms = 0"),
         (send, r#"{"to": "bob", "payload": {"text": ""}, "retry": true}"#, "idempotency_key"),

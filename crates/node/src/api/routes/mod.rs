@@ -29,7 +29,7 @@ type Routes = utoipa_axum::router::OpenApiRouter<Arc<super::ApiState>>;
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Zoweave node API", description = "The local API of one Zoweave node."),
-    components(schemas(ErrorResponse)),
+    components(schemas(ErrorResponse, zoweave_protocol::FileInfo)),
     security(("bearer" = [])),
 )]
 struct Document;
