@@ -22,7 +22,7 @@ We also rejected sending during the upload, since a pending message could then h
 
 - We assumed that a sender's node never has to say that it lacks a file. The first sweep failed 20 of 1,470 seeds: a restored recipient waited for a file whose message had finished. Hence `Missing`.
 - A transcript kept its files until the task's deadline. It now keeps them until they are read.
-- Parts filled the store faster than checkpoints emptied it, so the store stopped the node, and small messages had a p99 of 160 to 260 ms. Parts now wait while a checkpoint is due.
+- Parts filled the store faster than checkpoints emptied it, so the store stopped the node, and small messages had a p99 of 160 to 260 ms. Parts now wait while a checkpoint is due, and the p99 is 42 to 67 ms. With `curl`, which syncs its output only at the end, it is still 186 ms.
 - The simulator's order check now lets later messages overtake a fetched file outside a task, as the protocol does.
 
 ## Where the time goes
@@ -38,6 +38,7 @@ The libraries now sync during the download. SHA-256 is 11% of a node's CPU time,
 ## Open
 
 - Overlapping the phases would gain most: the slowest alone runs at 300 to 440 MB/s.
+- Syncing a segment every 32 MiB instead of 4 gave 180 MB/s against 172. Also allowing the window 25 ms of queueing instead of 10 gave 226 MB/s, with 91 MiB in a node. These are single runs, so we kept neither.
 - The A2A gateway holds a body in memory.
 - A killed save starts its local download again.
 - After a hub's power loss, a transfer waits for its request timeout of 2 s.
