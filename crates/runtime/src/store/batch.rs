@@ -16,6 +16,9 @@ use super::disk::encoding::{decode_bytes, encode_length};
 pub(super) const MAX_SMALL_VALUE_BYTES: usize = 512;
 /// Fits the writes of one message, so that most steps allocate once.
 const INITIAL_CAPACITY: usize = 1000;
+/// A batch of this size shows that the next step will probably write too.
+const MIN_BUSY_BATCH_BYTES: usize = 16 << 10;
+const MAX_RESERVED_BYTES: usize = 1 << 20;
 
 /// Writes that commit atomically and in order.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -52,6 +55,15 @@ impl Batch {
             batch.append_large_value(value);
         }
         batch
+    }
+
+    /// Returns the batch, and leaves an empty one. A busy store's then grows without being copied.
+    pub(super) fn take(&mut self) -> Self {
+        let capacity = match self.bytes.len() {
+            ..MIN_BUSY_BATCH_BYTES => 0,
+            length => MAX_RESERVED_BYTES.min(2 * length),
+        };
+        std::mem::replace(self, Self { bytes: Vec::with_capacity(capacity), ..Self::default() })
     }
 
     pub fn write_count(&self) -> usize {

@@ -208,7 +208,7 @@ impl Store {
         }
         self.last_commit += 1;
         self.batch.commit = self.last_commit;
-        Some(std::mem::take(&mut self.batch))
+        Some(self.batch.take())
     }
 
     fn read_row<K: Key, V>(

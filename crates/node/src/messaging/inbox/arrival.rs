@@ -77,7 +77,10 @@ impl Recorder<'_> {
         accepted: AcceptedMessage,
     ) -> Option<Disposition> {
         use SendRelation::{Conflicting, Earlier, Repeated, Same};
-        let message = self.backlog.get_unfinished(services.store(), key);
+        // Most senders have no unfinished message, and a search for an absent row reads every run's filter.
+        let has_sender = self.backlog.accounts.has_sender(key.sender);
+        let message =
+            has_sender.then(|| self.backlog.get_unfinished(services.store(), key)).flatten();
         // Only a retried dead letter is unfinished beside a record, which may be a later message's.
         let finished = services.store().get(&FINISHED, &key);
         let relation = (finished
