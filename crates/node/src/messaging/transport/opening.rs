@@ -70,14 +70,14 @@ impl OpeningQueue {
     }
 
     fn start_batch(&mut self, services: &mut Services, ready: &mut VecDeque<Arrival>) {
+        // The machine would be idle during a batch that is much longer than its own work.
+        let max_count = (2 * ready.len()).max(MAX_MESSAGES_PER_STEP / 4);
         let messages =
             self.incoming.iter().enumerate().filter(|(_, arrival)| is_small_message(arrival));
-        let (length, cost) = messages.take(2 * MAX_MESSAGES_PER_STEP).fold(
-            (0, Cost::default()),
-            |(_, cost), (index, arrival)| {
+        let (length, cost) =
+            messages.take(max_count).fold((0, Cost::default()), |(_, cost), (index, arrival)| {
                 (index + 1, cost + estimate_envelope_cost(arrival.size_bytes))
-            },
-        );
+            });
         if cost <= services.context.io.workers.max_inline_cost {
             return ready.append(&mut self.incoming);
         }
