@@ -84,6 +84,8 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [hub-wake-ups](hub-wake-ups.md) | Fewer packets and wake-ups at hubs |
 | [cpu-per-message](cpu-per-message.md) | The store's rows, the allocator, and what a saturated node still spends |
 | [several-cores](several-cores.md) | The machine's own thread, paced steps, and what a busy hub still spends |
+| [node-throughput](node-throughput.md) | One node's highest rate: sealing and opening on workers |
+| [bounded-state](bounded-state.md) | Smaller records, deletion without an index, and the soak test |
 | [inline-syncs](inline-syncs.md) | What a sync costs, and which thread makes it |
 | [hub-memory](hub-memory.md) | Where a hub's memory went |
 | [backlog-drain](backlog-drain.md) | Draining a backlog of distinct pairs |

@@ -1,0 +1,58 @@
+# Bounding a busy node's state
+
+## Problem
+
+A node keeps a record of each message for its lifetime, a day by default. At 1,000 messages a second that was about 40 GB on two nodes and two hubs.
+A node's memory also seemed to grow by 25 bytes per message.
+
+## Disk
+
+One pair of nodes with 1,000 agents each, uniform pairs, 500,000 messages with idempotency keys. The figures are the segments' bytes per message, from one run each at the same time.
+
+| | Before (`b51ca85c`) | Now | A day at 1,000/s, GB |
+|---|---|---|---|
+| Sender | 184 | 113 | 15.9, now 9.8 |
+| Recipient | 234 | 122 | 20.2, now 10.5 |
+| Each hub of the recipient's group | 49 | 49 | at most 4.2; an agent has at most 32,768 claims |
+
+| Change, by itself, from the encodings | Sender | Recipient |
+|---|---|---|
+| Times as offsets, a send id stored once, and a number for the sender's hub | -17 | -54 |
+| No entry in the expiry index | -54 | -52 |
+
+Most of the rest is random: the message id, the peer's identifier, the send id and the content digest take 72 bytes. A recipient saves 32 of them when a pair of agents repeats.
+
+**The index.** Beyond 65,536 records, a finished message's entry is deleted, usually before it reaches a run. A pass over the records then runs eight times per `message_ttl`
+(`messaging/retention_scan.rs`). It reads sequentially, where the index read one random block per deletion. A smaller store keeps the index, which is exact and needs no wake-up.
+Unfinished messages always have an entry, so no failure is late. The price is eight decodings per record, and up to a quarter more retention.
+
+| Not built | Why |
+|---|---|
+| An index entry per agent and period | An agent with mixed lifetimes would have all its records read for each short one. |
+| Compressing blocks | It cannot shrink the random bytes, or remove the index. |
+| Dropping the recipient from the sender's record | We took it for unused. `GET` of a finished message returns it. |
+
+## Memory and latency
+
+`scenarios/limits/soak.toml` runs for two hours. **That run has not been made.** We ran 168 s of it with 3 hubs, 3 nodes, 6,000 messages a second and a `message_ttl` of 40 s, on 8 cores.
+Records last at least 10 minutes, so that build had 40 s in `MIN_RETENTION`, `MIN_OUTCOME_RETENTION` and `MIN_LIFETIME`. Sizes are peaks in MiB, summed over the processes.
+
+| From second | 0 | 28 | 56 | 70 | 98 | 112 | 126 | 154 |
+|---|---|---|---|---|---|---|---|---|
+| Nodes: memory | 129 | 197 | 229 | 226 | 245 | 227 | 226 | 242 |
+| Nodes: disk | 231 | 282 | 313 | 304 | 289 | 312 | 295 | 318 |
+| Hubs: memory | 80 | 88 | **202** | 109 | 112 | **415** | 169 | 151 |
+| Hubs: disk | 97 | 120 | 157 | 152 | 178 | 182 | 158 | 177 |
+| p50; p99, ms | 27; 73 | 22; 47 | 27; 95 | 22; 56 | 28; 80 | 30; **240** | 33; 130 | 29; 67 |
+
+The nodes are flat: both growth factors are 1.00. We changed nothing for their memory. The earlier 25 bytes per message were probably bounded caches that were filling, such as 16 MiB of filters.
+By the code, only the runs' lists of partitions grow with the store, at 0.1% of it.
+
+**The hubs failed the scenario's bounds,** with 1.67 for memory and 1.57 for the p99. Their peaks come once a minute. That matches `drop_expired_claims`, which deletes a minute's claims as fast
+as the budget allows, but no profile has confirmed it.
+
+## What stands in the way
+
+- The hubs' peaks above.
+- A page cache that is smaller than the store is untested. Beyond 8 million rows, each new message also reads filters from the file, on the machine's thread.
+- The migration rewrites every record before the node starts. Its time on a day's store is unmeasured.
