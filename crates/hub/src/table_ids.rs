@@ -1,7 +1,9 @@
 //! The numbers of a hub's tables, which are part of the storage format.
 
 zoweave_runtime::define_table_ids! {
-    RELAY_ENVELOPES = 3,
+    OLD_RELAY_ENVELOPES = 3,
+    RELAY_ENVELOPES = 126,
+    RELAY_NEXT_POSITION = 127,
     OLD_RELAY_QUEUES = 4,
     RELAY_COPIES = 5,
     RELAY_EXPIRIES = 6,

@@ -21,7 +21,14 @@ pub(super) type Position = u64;
 /// Moving an envelope reads three rows, usually uncached, and writes six.
 pub(super) const ENVELOPE_COST: Cost = Cost::of_rows(16);
 
-const ENVELOPES: Table<Position, Envelope> = Table::new(table_ids::RELAY_ENVELOPES);
+/// Earlier store formats used only lower positions. Their envelopes stay in [`OLD_ENVELOPES`] until
+/// they leave, since a migration would have to copy them all.
+const FIRST_POSITION: Position = 1 << 48;
+
+/// See [`EnvelopeSummary::build_envelope_key`].
+const ENVELOPES: Table<(u64, Position), Envelope> = Table::new(table_ids::RELAY_ENVELOPES);
+const OLD_ENVELOPES: Table<Position, Envelope> = Table::new(table_ids::OLD_RELAY_ENVELOPES);
+const NEXT_POSITION: Table<(), Position> = Table::new(table_ids::RELAY_NEXT_POSITION);
 pub(super) const QUEUES: Table<(QueueId, Position), EnvelopeSummary> =
     Table::new(table_ids::RELAY_QUEUES);
 /// Finds the queued copy of an envelope.
@@ -93,6 +100,15 @@ impl EnvelopeSummary {
         StreamId { sender, sender_hub, recipient, recipient_hub, queue_tag }
     }
 
+    /// Sorts envelopes about as a drain reads them, so that it finds many in each block: by hub, by
+    /// mailbox and by sender. A move changes none of these fields. Returns `None` for an old position.
+    fn build_envelope_key(&self, position: Position) -> Option<(u64, Position)> {
+        let (hub, recipient, sender) = (self.source_hub.0, self.key.recipient.0, self.key.sender.0);
+        let [first, second, third, fourth, ..] = recipient;
+        let prefix = [hub[1], hub[0], first, second, third, fourth, sender[0], sender[1]];
+        (position >= FIRST_POSITION).then_some((u64::from_be_bytes(prefix), position))
+    }
+
     /// It covers `source_hub`, so that one hub cannot replace what another hub queued.
     fn compute_copy_id(&self) -> [u8; 16] {
         let digest =
@@ -103,7 +119,12 @@ impl EnvelopeSummary {
 
 /// Returns a position above those of all stored envelopes.
 pub(super) fn read_next_position(store: &Store) -> Position {
-    store.find_last_key(&ENVELOPES).map_or(0, |position| position + 1)
+    store.get(&NEXT_POSITION, &()).unwrap_or(FIRST_POSITION)
+}
+
+/// Must share its commit with each new envelope.
+pub(super) fn write_next_position(store: &mut Store, position: Position) {
+    store.put(&NEXT_POSITION, &(), &position);
 }
 
 /// Lists the queues that hold an envelope, each with its first one, with one read for each.
@@ -147,8 +168,13 @@ pub(super) fn scan_queue(
 pub(super) fn read_envelope(
     store: &Store,
     position: Position,
+    summary: &EnvelopeSummary,
 ) -> Result<Option<Envelope>, StoreError> {
-    match store.get_deferred(&ENVELOPES, &position).map(|value| value.load()).transpose() {
+    let value = match summary.build_envelope_key(position) {
+        Some(key) => store.get_deferred(&ENVELOPES, &key),
+        None => store.get_deferred(&OLD_ENVELOPES, &position),
+    };
+    match value.map(|value| value.load()).transpose() {
         Err(StoreError::Corrupt { .. }) => Ok(None),
         result => result,
     }
@@ -196,7 +222,7 @@ pub(super) fn insert_envelope(
     }
     admission?;
     quota::charge_envelope(store, queue.destination, summary);
-    store.put(&ENVELOPES, &position, envelope);
+    write_envelope(store, position, summary, envelope);
     write_index_rows(store, (queue, position), summary);
     Ok(())
 }
@@ -228,7 +254,7 @@ pub(super) fn move_envelope(
 /// Exchanges the positions of two copies in one queue, unless either is unreadable.
 pub(super) fn swap_copies(store: &mut Store, copies: [&StoredCopy; 2]) {
     let [Ok(Some(first)), Ok(Some(second))] =
-        copies.map(|copy| read_envelope(store, copy.position))
+        copies.map(|copy| read_envelope(store, copy.position, &copy.summary))
     else {
         return;
     };
@@ -238,8 +264,20 @@ pub(super) fn swap_copies(store: &mut Store, copies: [&StoredCopy; 2]) {
     for (copy, envelope, position) in
         [(copies[0], first, copies[1].position), (copies[1], second, copies[0].position)]
     {
-        store.put(&ENVELOPES, &position, &envelope);
+        write_envelope(store, position, &copy.summary, &envelope);
         write_index_rows(store, (copy.queue, position), &copy.summary);
+    }
+}
+
+fn write_envelope(
+    store: &mut Store,
+    position: Position,
+    summary: &EnvelopeSummary,
+    envelope: &Envelope,
+) {
+    match summary.build_envelope_key(position) {
+        Some(key) => store.put(&ENVELOPES, &key, envelope),
+        None => store.put(&OLD_ENVELOPES, &position, envelope),
     }
 }
 
@@ -254,7 +292,10 @@ pub(super) fn write_index_rows(
 }
 
 fn delete_rows(store: &mut Store, queue: QueueId, position: Position, summary: &EnvelopeSummary) {
-    store.delete(&ENVELOPES, &position);
+    match summary.build_envelope_key(position) {
+        Some(key) => store.delete(&ENVELOPES, &key),
+        None => store.delete(&OLD_ENVELOPES, &position),
+    }
     store.delete(&QUEUES, &(queue, position));
     store.delete(&COPIES, &summary.compute_copy_id());
     store.delete(&EXPIRIES, &(summary.expires_at, position));

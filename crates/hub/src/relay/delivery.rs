@@ -189,7 +189,7 @@ impl Relay {
                 has_more = true;
                 break;
             }
-            let Ok(envelope) = backlog::read_envelope(&context.io.store, position) else {
+            let Ok(envelope) = backlog::read_envelope(&context.io.store, position, &summary) else {
                 self.scheduler.delay_queue(context.io.now.monotonic, queue);
                 has_more = true;
                 break;

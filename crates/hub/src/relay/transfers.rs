@@ -319,6 +319,7 @@ impl Relay {
         }
         self.scheduler.check_queue_limit(queue)?;
         backlog::insert_envelope(context, (queue, position), &summary, envelope, copy.as_ref())?;
+        backlog::write_next_position(&mut context.io.store, self.next_position);
         if is_untransmitted && !was_in_mailbox && !arrival.is_receipt() {
             self.move_before_older_copies(
                 context,
@@ -409,6 +410,6 @@ fn find_equal_copy(
     source_hub: HubId,
 ) -> Option<StoredCopy> {
     let copy = backlog::find_copy(store, &EnvelopeSummary { source_hub, ..*summary })?;
-    let header = backlog::read_envelope(store, copy.position).ok()??.header;
+    let header = backlog::read_envelope(store, copy.position, &copy.summary).ok()??.header;
     (copy.summary.sender_hub == summary.sender_hub && header == envelope.header).then_some(copy)
 }

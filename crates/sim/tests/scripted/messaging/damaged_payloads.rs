@@ -1,20 +1,25 @@
 //! A stored payload that is unreadable affects only its own message.
 
+use zoweave_runtime::store::Key;
 use zoweave_runtime::{Table, TableId};
 use zoweave_sim::{ConsumerMode, StopKind};
 
 use super::*;
 
 /// The payload tables, with a value type that is no valid payload.
-type PayloadTable = Table<u64, ()>;
+type PayloadTable<K = u64> = Table<K, ()>;
 
-const RELAY_ENVELOPES: PayloadTable = Table::new(TableId::new(3, "relay_envelopes"));
+const RELAY_ENVELOPES: PayloadTable<(u64, u64)> = Table::new(TableId::new(126, "relay_envelopes"));
 const OUTBOX_BODIES: PayloadTable = Table::new(TableId::new(71, "outbox_bodies"));
 const INBOX_BODIES: PayloadTable = Table::new(TableId::new(81, "inbox_bodies"));
 
 /// Sends three messages, of which `stall` keeps two at `host`, and damages the second there.
 /// Returns the second's outcome.
-fn damage_second_message(host: Host, table: &PayloadTable, stall: fn(&mut Simulation)) -> Outcome {
+fn damage_second_message<K: Key>(
+    host: Host,
+    table: &PayloadTable<K>,
+    stall: fn(&mut Simulation),
+) -> Outcome {
     let (mut simulation, alice, bob) = start_pair();
     stall(&mut simulation);
     let messages = send_numbered(&mut simulation, &alice, &bob, 2);
