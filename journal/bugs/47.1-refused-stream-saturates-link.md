@@ -40,5 +40,5 @@ Each doubling of a grant takes two round trips instead of one. Each answer to a 
 
 With slow links and disks of a few MiB, a stuck stream can delay another by seconds, or drain at a few messages a minute.
 
-Of the 196 seeds, two still have a delay, of 12 s and 0.4 s, and one drains that slowly. Their causes are unknown. One other seed drained that slowly just before this fix,
-and none at 8e19ad32.
+Of the 196 seeds, two had a delay, of 12 s and 0.4 s, and one drained that slowly. All pass since congestion windows, but their causes are unknown, so
+the changed timing may only hide them. One other seed drained that slowly just before this fix, and none at 8e19ad32.
