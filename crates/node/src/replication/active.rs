@@ -134,6 +134,7 @@ impl Active {
             }
             follower.link.take_if(|link| !peers.has_link(*link));
             let unlisted = register.filter(|register| register.get_member_id(key).is_none());
+            follower.discount_own_sync(io);
             follower.update_standing(io.now.monotonic, unlisted.map(|register| register.revision));
         }
         self.followers.retain(|_, follower| follower.link.is_some() || follower.is_awaited());

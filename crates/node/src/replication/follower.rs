@@ -128,6 +128,15 @@ impl Follower {
         self.awaited_since = now.min(self.awaited_since + pause);
     }
 
+    /// While this process has yet to sync the oldest unacknowledged commit itself, a removal would release
+    /// nothing, and would leave one copy.
+    pub fn discount_own_sync(&mut self, io: &Io<Reply>) {
+        let oldest_commit = self.unacknowledged.iter().find_map(|record| record.commit);
+        if oldest_commit.is_some_and(|commit| !io.is_synced(commit)) {
+            self.awaited_since = io.now.monotonic;
+        }
+    }
+
     /// Advances `standing`. `unlisted_revision` is the confirmed revision, unless that lists this replica.
     pub fn update_standing(&mut self, now: Instant, unlisted_revision: Option<u64>) {
         let is_responsive =

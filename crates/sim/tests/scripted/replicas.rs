@@ -169,6 +169,19 @@ fn large_commit_on_a_slow_link_removes_no_standby() {
 }
 
 #[test]
+fn standby_whose_disk_is_as_slow_as_the_active_replicas_stays_in_the_set() {
+    let Fixture { mut simulation, alice, bob } = Fixture::start();
+    for replica in [MAIN, STANDBY] {
+        simulation.set_sync_delay(Host::Node(replica), Duration::from_millis(700));
+    }
+    let message = simulation.send_message(&alice, &bob, "text");
+    while simulation.get_result(message).is_none() {
+        assert!(simulation.get_replication_status(MAIN).is_complete());
+        simulation.run_for(Duration::from_millis(100));
+    }
+}
+
+#[test]
 fn takeover_works_while_the_home_hub_is_down() {
     let mut fixture = Fixture::start();
     fixture.simulation.run_for(SETTLE_TIME);
