@@ -91,12 +91,6 @@ impl NodeConfig {
         newest.unwrap_or(&self.invitation).clone()
     }
 
-    /// Whether the node has ever had invitations of two hubs, so that its agents may be at several.
-    pub fn has_several_hubs(&self) -> bool {
-        let secrets = Secrets::load(self);
-        secrets.invitations().iter().any(|invitation| invitation.hub != secrets.default_hub())
-    }
-
     /// Returns the inviting hub, or the hub to which all agents have moved since.
     pub fn read_default_hub(&self) -> HubId {
         let journal = self.keyring.load_journal().unwrap_or_default();

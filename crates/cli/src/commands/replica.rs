@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::json;
-use zoweave_client::types::{Address, AgentInfo, AgentState, ReplicaRole, ReplicationStatus};
+use zoweave_client::types::{ReplicaRole, ReplicationStatus};
 use zoweave_node::server::{NewReplica, NodeDirectory, ReplicaAddress};
 use zoweave_protocol::Name;
 use zoweave_runtime::store::disk::lock_store;
@@ -130,9 +130,6 @@ async fn add_replica(arguments: AddArguments, output: Output) -> Result<()> {
     let directory = NodeDirectory::load(&directory)?;
     require_active_replica(&directory).await?;
     let is_running = lock_store(&directory.common.data_directory).is_err();
-    if !directory.has_replicas()? {
-        require_one_hub(&directory, is_running).await?;
-    }
     let listen = listen.unwrap_or(directory.listen);
     let replica = NewReplica { directory: &new_directory, name: name.clone(), address, listen };
     directory.add_replica(replica, own_address)?;
@@ -150,25 +147,6 @@ async fn add_replica(arguments: AddArguments, output: Output) -> Result<()> {
          3. Give your applications the URLs of all replicas."
     );
     output.print(&json!({ "name": name, "directory": new_directory.to_string_lossy() }), text)
-}
-
-/// Another hub than the one with the register would take a takeover for a clone.
-async fn require_one_hub(directory: &NodeDirectory, is_running: bool) -> Result<()> {
-    let config = directory.load_node_config()?;
-    let hub = config.federation.format_hub_name(config.read_default_hub());
-    let is_elsewhere = |agent: &AgentInfo| {
-        !matches!(agent.state, AgentState::Retired | AgentState::Duplicitous)
-            && agent.address != Address::new(agent.id, &hub)
-    };
-    let has_other_hub = match is_running {
-        true => directory.create_client()?.list_agents().await?.iter().any(is_elsewhere),
-        false => config.has_several_hubs(),
-    };
-    ensure!(
-        !has_other_hub,
-        "a node with standbys needs all its agents at {hub}; start the node if it is stopped, and move any others there"
-    );
-    Ok(())
 }
 
 async fn remove_replica(directory: &NodeDirectory, name: Name, output: Output) -> Result<()> {

@@ -306,23 +306,26 @@ async fn node_without_its_last_standby_starts_without_a_hub_and_can_get_another(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn standby_is_refused_while_agents_are_at_two_hubs_and_moves_while_there_is_one() {
+async fn agent_at_another_hub_is_taken_over_but_cannot_move() {
     let mut node = ReplicatedNode::start(0).await;
-    let path = node.federation.path().to_owned();
-    for hub in ["hub-0", "hub-1"] {
-        save_command_output(&path, &format!("hub invite {hub}"), &format!("{hub}.txt"));
+    for hub in ["hub-0", "hub-2"] {
+        save_command_output(
+            node.federation.path(),
+            &format!("hub invite {hub}"),
+            &format!("{hub}.txt"),
+        );
     }
-    node.run_command("agent create carol --node node-0");
-    node.run_command("agent move carol --invitation-file hub-1.txt --node node-0");
-    let addition =
-        "node replica add node-0 refused --name b --address 127.0.0.1:2 --own-address 127.0.0.1:1";
-    node.assert_command_fails(addition, "needs all its agents at");
-    node.run_command("agent move carol --invitation-file hub-0.txt --node node-0");
-
+    node.run_command("agent move alice --invitation-file hub-2.txt --node node-0");
     node.add_standby().await;
-
-    let movement = "agent move carol --invitation-file hub-1.txt --node node-0";
+    let movement = "agent move alice --invitation-file hub-0.txt --node node-0";
     node.assert_command_fails(movement, "remove the standbys");
+    deliver_text(&node.bob, &node.alice, "before").await;
+
+    node.get_replica(0).process.pause().unwrap();
+
+    node.wait_for_active_replica(&[1]).await;
+    deliver_text(&node.bob, &node.alice, "after").await;
+    assert_eq!(list_node_alerts(&node.standbys[0].client).await, [AlertKind::Takeover]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
