@@ -7,9 +7,9 @@ use zoweave_client::types::{
     UpdateTaskRequest,
 };
 use zoweave_node::Reply;
-use zoweave_node::command::{ContactsCommand, ReplicaCommand};
+use zoweave_node::command::{ContactsCommand, IdentityCommand, ReplicaCommand};
 use zoweave_protocol::mutation::{Rule, assert_rule_is_needed};
-use zoweave_protocol::wire::{RegisterFrame, ReplicaFrame};
+use zoweave_protocol::wire::{RegisterFrame, ReplicaFrame, SessionFrame};
 use zoweave_protocol::{AlertKind, Frame};
 use zoweave_sim::{
     Agent, ConsumerMode, FrameAction, Host, MessageIndex, MessageRequest, Observation, Options,
@@ -344,4 +344,21 @@ fn former_active_replica_reports_no_fork_with_its_successor() {
     assert!(simulation.get_replica_state(MAIN).unwrap().is_active);
     assert!(fixture.heal_and_check(), "{:?}", fixture.simulation.history().list_alerts());
     fixture.exchange_messages();
+}
+
+/// A load balancer has no other replica to send the calls to.
+#[test]
+fn successor_is_ready_before_its_idle_agents_have_logged_in() {
+    let Fixture { mut simulation, .. } = Fixture::start();
+    let names = (0..1000).map(|index| format!("idle{index}").parse().unwrap()).collect();
+    simulation.call_node::<Reply>(MAIN, IdentityCommand::Create { names, wait: 10 * SETTLE_TIME });
+    simulation.filter_frames(FrameAction::Drop, |_, _, frame| {
+        matches!(frame, Frame::Session(SessionFrame::GrantLogins { .. }))
+    });
+
+    simulation.stop_host(Host::Node(MAIN), StopKind::Kill);
+    simulation.run_for(Duration::from_millis(500));
+
+    let status = simulation.get_node_status(MAIN);
+    assert_eq!((status.ready, status.is_settled), (true, false));
 }
