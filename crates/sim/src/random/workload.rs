@@ -222,11 +222,13 @@ impl Driver {
             .then(|| 1 << self.rng.random_range(2..16))
     }
 
-    /// Every seventh payload is large enough for the background lane. With a file seed, every
+    /// Every seventh payload is large enough for the background lane. With a file seed or every seventh replica seed, every
     /// other one is a file of up to five parts, and later files repeat the content of earlier ones.
     pub(super) fn format_payload(&self) -> Payload {
         let number = self.messages.len();
-        if self.profile.options.seed >= FIRST_FILE_SEED && number.is_multiple_of(2) {
+        let has_files = self.profile.options.seed >= FIRST_FILE_SEED
+            || (self.has_replicas() && self.profile.options.seed.is_multiple_of(7));
+        if has_files && number.is_multiple_of(2) {
             let size_bytes =
                 [FILE_PART_BYTES + 1, 5 * FILE_PART_BYTES, 100, 2 * FILE_PART_BYTES, 0]
                     [number / 2 % 5];
