@@ -11,6 +11,9 @@ import type { ErrorJson, MessageJson, TaskState } from "./types.js";
 
 /** How long `close` waits for an unreachable node. */
 const CLOSE_TIMEOUT_MS = 30_000;
+/** After an acknowledgement for this many tasks the next one waits, as each costs a confirmation. */
+const BUSY_TASK_COUNT = 4;
+const BUSY_INTERVAL_MS = 50;
 
 export type EntryFilter = "all" | "result" | "none";
 
@@ -154,6 +157,8 @@ export class TranscriptReader {
           const warning = `cannot acknowledge the updates of ${batch.length} tasks: ${error.message}`;
           process.emitWarning(warning, "ZoweaveWarning");
         });
+      if (batch.length >= BUSY_TASK_COUNT)
+        await new Promise((resolve) => setTimeout(resolve, BUSY_INTERVAL_MS));
     }
     this.#acknowledging = undefined;
   }

@@ -11,13 +11,16 @@ const WINDOW_LENGTH = 16 << 20;
 /** The window while the peer has left much of all its tasks unread. */
 const SMALL_WINDOW_LENGTH = 64 << 10;
 const MIN_UPDATE_LENGTH = 4096;
-/** Updates are this many times as far apart as the node takes for one, so a busy node gets fewer. */
+/** A chunk that closely follows an update is held for this many times the node's time for one. */
 const INTERVAL_FACTOR = 4;
 const MAX_INTERVAL_MS = 50;
+/** Held chunks leave at multiples of this time, so that the updates of many tasks share each commit. */
+const TICK_MS = 10;
 
 interface Batch {
   chunks: (string | Uint8Array)[];
   length: number;
+  createdAt: number;
 }
 
 export class ChunkWriter {
@@ -27,7 +30,8 @@ export class ChunkWriter {
   #highSurrogate = "";
   #error?: Error;
   #sending?: Promise<void>;
-  #nextSendTime = 0;
+  #lastSendTime = 0;
+  #intervalMs = 0;
   /** The updates that may be unread. */
   readonly #unread: { id: string; length: number }[] = [];
   #unreadLength = 0;
@@ -96,7 +100,7 @@ export class ChunkWriter {
       typeof batch.chunks[0] !== typeof chunk ||
       batch.length + chunk.length > MAX_MERGED_LENGTH
     ) {
-      this.#queue.push((batch = { chunks: [], length: 0 }));
+      this.#queue.push((batch = { chunks: [], length: 0, createdAt: performance.now() }));
     }
     batch.chunks.push(chunk);
     batch.length += chunk.length;
@@ -125,7 +129,7 @@ export class ChunkWriter {
     if (!this.#urgentCount) {
       await new Promise<void>((resolve) => {
         this.#stopWaiting = resolve;
-        void this.#waitUntilDue().then(resolve);
+        void this.#waitUntilDue(batch).then(resolve);
       });
     }
     this.#queue.shift();
@@ -134,15 +138,15 @@ export class ChunkWriter {
       typeof chunks[0] === "string" ? chunks.join("") : Buffer.concat(chunks as Uint8Array[]);
     const change = await this.submitChunk(payload);
     this.#windowLength = change.is_peer_behind ? SMALL_WINDOW_LENGTH : WINDOW_LENGTH;
-    const intervalMs = Math.min(INTERVAL_FACTOR * (performance.now() - startTime), MAX_INTERVAL_MS);
-    this.#nextSendTime = startTime + intervalMs;
+    this.#intervalMs = Math.min(INTERVAL_FACTOR * (performance.now() - startTime), MAX_INTERVAL_MS);
+    this.#lastSendTime = startTime;
     this.#unsentLength -= batch.length;
     const length = Math.max(batch.length, MIN_UPDATE_LENGTH);
     this.#unread.push({ id: change.message.id, length });
     this.#unreadLength += length;
   }
 
-  async #waitUntilDue(): Promise<void> {
+  async #waitUntilDue({ createdAt }: Batch): Promise<void> {
     let awaitedId;
     // An update stays pending until it is read. The awaited one frees half of the window.
     const maxLength = this.#unreadLength > this.#windowLength ? this.#windowLength / 2 : Infinity;
@@ -150,8 +154,10 @@ export class ChunkWriter {
       const { id, length } = this.#unread.shift()!;
       [awaitedId, this.#unreadLength] = [id, this.#unreadLength - length];
     }
-    const delayMs = this.#nextSendTime - performance.now();
-    if (this.#queue.length === 1 && delayMs > 0) await sleep(delayMs);
+    const isEarly = createdAt < this.#lastSendTime + this.#intervalMs;
+    const delayMs =
+      Math.floor((createdAt + this.#intervalMs) / TICK_MS) * TICK_MS - performance.now();
+    if (isEarly && this.#queue.length === 1 && delayMs > 0) await sleep(delayMs);
     if (awaitedId) await this.waitForOutcome(awaitedId);
   }
 }

@@ -18,6 +18,9 @@ use crate::{Client, Error, Result};
 
 /// How long [`TranscriptReader::flush`] waits for an unreachable node.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(30);
+/// After an acknowledgement for this many tasks the next one waits, as each costs a confirmation.
+const BUSY_TASK_COUNT: usize = 4;
+const BUSY_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) type PageReceiver = oneshot::Receiver<Result<TranscriptPage>>;
 
@@ -163,11 +166,14 @@ async fn post_acknowledgements(client: Client, cursors: watch::Sender<Acknowledg
             tracing::warn!(task_count = batch.len(), %error, "cannot acknowledge the updates of tasks");
         }
         cursors.send_modify(|cursors| {
-            for (key, cursor) in batch {
-                if cursors.get(&key) == Some(&cursor) {
-                    cursors.remove(&key);
+            for (key, cursor) in &batch {
+                if cursors.get(key) == Some(cursor) {
+                    cursors.remove(key);
                 }
             }
         });
+        if batch.len() >= BUSY_TASK_COUNT {
+            tokio::time::sleep(BUSY_INTERVAL).await;
+        }
     }
 }

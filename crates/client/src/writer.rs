@@ -1,7 +1,7 @@
 //! Merges the chunks of a task's output into updates, and holds them back for a slow reader.
 
 use std::collections::VecDeque;
-use std::sync::Mutex;
+use std::sync::{LazyLock, Mutex};
 use std::time::Duration;
 
 use tokio::sync::{oneshot, watch};
@@ -17,9 +17,13 @@ const WINDOW_BYTES: usize = 16 << 20;
 /// The window while the peer has left much of all its tasks unread.
 const SMALL_WINDOW_BYTES: usize = 64 << 10;
 const MIN_UPDATE_BYTES: usize = 4096;
-/// Updates are this many times as far apart as the node takes for one, so a busy node gets fewer.
+/// A chunk that closely follows an update is held for this many times the node's time for one.
 const INTERVAL_FACTOR: u32 = 4;
 const MAX_INTERVAL: Duration = Duration::from_millis(50);
+/// Held chunks leave at multiples of this time, so that the updates of many tasks share each commit.
+const TICK: Duration = Duration::from_millis(10);
+
+static FIRST_TICK: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 #[derive(Default)]
 pub(crate) struct ChunkWriter {
@@ -35,7 +39,8 @@ struct State {
     /// A later update would follow a gap, so each fails too.
     error: Option<Error>,
     is_sending: bool,
-    next_send_time: Option<Instant>,
+    /// The start of the last update, and the interval that follows from its duration.
+    last_send: Option<(Instant, Duration)>,
     /// The ids and sizes of the updates that may be unread.
     unread: VecDeque<(MessageId, usize)>,
     unread_bytes: usize,
@@ -43,12 +48,25 @@ struct State {
 }
 
 enum Item {
-    Batch(PayloadFormat, Vec<u8>),
+    /// With the time of its first chunk.
+    Batch(PayloadFormat, Vec<u8>, Instant),
     /// Starts a call that must follow the batches before it.
-    Call {
-        start: Box<dyn FnOnce(Result<()>) + Send>,
-        is_urgent: bool,
-    },
+    Call { start: Box<dyn FnOnce(Result<()>) + Send>, is_urgent: bool },
+}
+
+impl State {
+    /// Returns `None` if the first batch is due at once.
+    fn compute_send_time(&self) -> Option<Instant> {
+        let (Item::Batch(.., created_at), (last_send_time, interval)) =
+            (self.queue.front()?, self.last_send?)
+        else {
+            return None;
+        };
+        let latest_time = *created_at + interval;
+        let excess = latest_time.duration_since(*FIRST_TICK).as_nanos() % TICK.as_nanos();
+        (*created_at < last_send_time + interval && self.queue.len() == 1)
+            .then(|| latest_time - Duration::from_nanos(excess as u64))
+    }
 }
 
 impl ChunkWriter {
@@ -74,12 +92,14 @@ impl ChunkWriter {
             let end = text.map_or(max_end, |text| text.floor_char_boundary(max_end));
             let part = &chunk.bytes[start..end];
             match state.queue.back_mut() {
-                Some(Item::Batch(format, bytes))
+                Some(Item::Batch(format, bytes, _))
                     if *format == chunk.format && bytes.len() + part.len() <= MAX_MERGED_BYTES =>
                 {
                     bytes.extend_from_slice(part);
                 }
-                _ => state.queue.push_back(Item::Batch(chunk.format, part.to_vec())),
+                _ => {
+                    state.queue.push_back(Item::Batch(chunk.format, part.to_vec(), Instant::now()))
+                }
             }
             start = end;
         }
@@ -129,7 +149,8 @@ impl ChunkWriter {
                     _ = closing.changed() => is_closing = true,
                 }
             }
-            let Some(Item::Batch(format, bytes)) = lock_mutex(&self.state).queue.pop_front() else {
+            let Some(Item::Batch(format, bytes, _)) = lock_mutex(&self.state).queue.pop_front()
+            else {
                 continue;
             };
             let (size_bytes, start_time) = (bytes.len(), Instant::now());
@@ -138,8 +159,8 @@ impl ChunkWriter {
                 task.submit_change(UpdateTaskRequest { payload, ..Default::default() }).await;
             let state = &mut *lock_mutex(&self.state);
             state.unsent_bytes -= size_bytes;
-            state.next_send_time =
-                Some(start_time + (INTERVAL_FACTOR * start_time.elapsed()).min(MAX_INTERVAL));
+            state.last_send =
+                Some((start_time, (INTERVAL_FACTOR * start_time.elapsed()).min(MAX_INTERVAL)));
             match result {
                 Ok(change) => {
                     state.is_peer_behind = change.is_peer_behind;
@@ -174,8 +195,6 @@ impl ChunkWriter {
         {
             (awaited_id, state.unread_bytes) = (Some(id), state.unread_bytes - size_bytes);
         }
-        state
-            .is_sending
-            .then(|| (state.next_send_time.filter(|_| state.queue.len() == 1), awaited_id))
+        state.is_sending.then(|| (state.compute_send_time(), awaited_id))
     }
 }

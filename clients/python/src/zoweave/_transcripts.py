@@ -18,6 +18,9 @@ PageFuture: TypeAlias = asyncio.Future[JsonObject | ZoweaveError]
 
 # Seconds for which close waits for an unreachable node.
 _CLOSE_TIMEOUT = 30
+# After an acknowledgement for this many tasks the next one waits, as each costs a confirmation.
+_BUSY_TASK_COUNT = 4
+_BUSY_INTERVAL = 0.05
 
 
 class TranscriptReader:
@@ -132,3 +135,5 @@ class TranscriptReader:
                 await self._transport.retry_request("POST", path, {"items": items})
             except ZoweaveError as error:
                 logger.error("cannot acknowledge the updates of %d tasks: %s", len(items), error)
+            if len(items) >= _BUSY_TASK_COUNT:
+                await asyncio.sleep(_BUSY_INTERVAL)

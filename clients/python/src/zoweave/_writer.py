@@ -19,10 +19,12 @@ _WINDOW_LENGTH = 16 << 20
 # The window while the peer has left much of all its tasks unread.
 _SMALL_WINDOW_LENGTH = 64 << 10
 _MIN_UPDATE_LENGTH = 4096
-# Updates are this many times as far apart as the node takes for one, so a busy node gets fewer.
+# A chunk that closely follows an update is held for this many times the node's time for one.
 _INTERVAL_FACTOR = 4
 # In seconds.
 _MAX_INTERVAL = 0.05
+# Held chunks leave at multiples of this time, so that the updates of many tasks share each commit.
+_TICK = 0.01
 
 
 @dataclass(slots=True)
@@ -30,6 +32,7 @@ class _Batch:
     empty: str | bytes
     chunks: list[Any] = field(default_factory=list)
     length: int = 0
+    created_at: float = field(default_factory=time.monotonic)
 
 
 class ChunkWriter:
@@ -47,7 +50,7 @@ class ChunkWriter:
         self._unsent_length = 0
         self._error: BaseException | None = None
         self._sending: asyncio.Task[None] | None = None
-        self._next_send_time = 0.0
+        self._last_send_time = self._interval = 0.0
         # The ids and lengths of the updates that may be unread.
         self._unread: deque[tuple[str, int]] = deque()
         self._unread_length = 0
@@ -138,7 +141,7 @@ class ChunkWriter:
             with suppress(TimeoutError):
                 try:
                     async with asyncio.timeout(None) as self._interruption:
-                        await self._wait_until_due()
+                        await self._wait_until_due(batch)
                 finally:
                     self._interruption = None
         self._queue.popleft()
@@ -146,14 +149,16 @@ class ChunkWriter:
         change = await self._submit_chunk(batch.empty.join(batch.chunks))
         is_peer_behind = change.get("is_peer_behind")
         self._window_length = _SMALL_WINDOW_LENGTH if is_peer_behind else _WINDOW_LENGTH
-        interval = min(_INTERVAL_FACTOR * (time.monotonic() - start_time), _MAX_INTERVAL)
-        self._next_send_time = start_time + interval
+        self._interval = min(_INTERVAL_FACTOR * (time.monotonic() - start_time), _MAX_INTERVAL)
+        self._last_send_time = start_time
         self._unsent_length -= batch.length
         self._unread.append((change["message"]["id"], max(batch.length, _MIN_UPDATE_LENGTH)))
         self._unread_length += self._unread[-1][1]
 
-    async def _wait_until_due(self) -> None:
-        if len(self._queue) == 1 and (delay := self._next_send_time - time.monotonic()) > 0:
+    async def _wait_until_due(self, batch: _Batch) -> None:
+        is_early = batch.created_at < self._last_send_time + self._interval
+        delay = (batch.created_at + self._interval) // _TICK * _TICK - time.monotonic()
+        if is_early and len(self._queue) == 1 and delay > 0:
             await asyncio.sleep(delay)
         if self._unread_length > self._window_length:
             # An update stays pending until it is read. This one frees half of the window.
