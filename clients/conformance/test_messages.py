@@ -1,9 +1,10 @@
 """Messages, requests and events with no fault."""
 
+import time
 from collections.abc import Callable
 
 from driver import Driver
-from federation import Node, run_zoweave
+from federation import Node, run_zoweave, wait_until
 
 REJECTED = {"reason": "rejected", "may_have_been_processed": True}
 
@@ -105,3 +106,26 @@ def test_event_stream_reconnects_and_reports_the_gap(bob: Driver, bob_node: Node
     assert [event["type"] for event in events] == ["rotation", "gap", "rotation"]
     assert events[2]["tip"]["sequence_number"] == 2
     bob.close()
+
+
+def test_outcome_shows_where_the_time_went(alice: Driver, bob: Driver, alice_node: Node) -> None:
+    alice.start_sends(bob.address, ["block"])
+    wait_until(lambda: alice_node.call_api("GET", "/v1/outbox/messages")["items"])
+    [message] = alice_node.call_api("GET", "/v1/outbox/messages")["items"]
+    path = f"/v1/agents/alice/messages/{message['id']}"
+    wait_until(lambda: alice_node.call_api("GET", path)["wait"]["cause"] == "queued")
+    time.sleep(1)
+    bob.start_server()
+    bob.wait_for_records("handled", 1)
+    time.sleep(2)
+    bob.run_command("resume")
+    assert alice.take_result() == ["delivered"]
+    assert "node_delivery_duration_seconds_count 1" in alice_node.fetch_text("GET", "/metrics")
+    alice_node.kill()
+    alice_node.start()
+    times = alice_node.call_api("GET", path)["times"]
+    steps = [
+        times[f"{step}_at"] for step in ("accepted", "arrived", "claimed", "settled", "finished")
+    ]
+    assert steps == sorted(steps)
+    assert steps[2] - steps[1] >= 1000 and steps[3] - steps[2] >= 2000

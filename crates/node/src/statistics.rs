@@ -6,6 +6,7 @@ use zoweave_client::types::{EventData, Outcome};
 use zoweave_protocol::{FailureReason, Timestamp};
 use zoweave_runtime::alerts::AlertStatistics;
 use zoweave_runtime::monitoring::DriverStatistics;
+use zoweave_runtime::monitoring::LatencyHistogram;
 
 #[derive(Debug, Clone)]
 pub struct NodeStatistics {
@@ -22,6 +23,8 @@ pub struct NodeStatistics {
 #[derive(Debug, Clone, Default)]
 pub struct NodeCounters {
     pub delivered_count: u64,
+    /// From the send to `delivered`, without the messages of tasks.
+    pub delivery_latency: LatencyHistogram,
     pub failed_counts: BTreeMap<FailureReason, u64>,
     pub received_count: u64,
     pub dead_letter_count: u64,

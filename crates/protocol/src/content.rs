@@ -137,6 +137,39 @@ pub struct ReceiptContent {
     /// The recipient's application had ended the failed message's task. The task's last message,
     /// which this receipt can overtake, decides its state.
     pub follows_task_end: bool,
+    /// Present in the first receipt with a stored message's outcome. Receipts of version 0.3 end before it.
+    pub times: Option<RecipientTimes>,
+}
+
+/// When a message arrived at its recipient's node, on that node's clock, and how long it stayed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "[u8; 16]", into = "[u8; 16]")]
+pub struct RecipientTimes {
+    pub arrived_at: Timestamp,
+    /// From the arrival to the last offer to a consumer, if this process has made one.
+    pub claim_delay_ms: Option<u32>,
+    /// From the arrival to the outcome.
+    pub settlement_delay_ms: u32,
+}
+
+/// The length is fixed, so that it tells a hub nothing.
+impl From<RecipientTimes> for [u8; 16] {
+    fn from(times: RecipientTimes) -> Self {
+        let delays = u64::from(times.claim_delay_ms.unwrap_or(u32::MAX)) << 32
+            | u64::from(times.settlement_delay_ms);
+        (u128::from(times.arrived_at.0) << 64 | u128::from(delays)).to_be_bytes()
+    }
+}
+
+impl From<[u8; 16]> for RecipientTimes {
+    fn from(bytes: [u8; 16]) -> Self {
+        let bits = u128::from_be_bytes(bytes);
+        Self {
+            arrived_at: Timestamp((bits >> 64) as u64),
+            claim_delay_ms: Some((bits >> 32) as u32).filter(|delay| *delay < u32::MAX),
+            settlement_delay_ms: bits as u32,
+        }
+    }
 }
 
 /// What the recipient did with a copy of a message. Only `Finished` is the message's outcome.
@@ -200,11 +233,15 @@ impl MessageContent {
 }
 
 impl ReceiptContent {
-    /// Also accepts the receipts of versions 0.1 and 0.2, which can wait at a hub during an upgrade.
+    /// Also accepts the receipts of versions 0.1 to 0.3, which can wait at a hub during an upgrade.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         codec::decode(bytes).or_else(|_| {
-            let (sender_fence, disposition) = codec::decode(bytes)?;
-            Ok(Self { sender_fence, disposition, send_id: None, follows_task_end: false })
+            let (sender_fence, disposition, send_id, follows_task_end) = codec::decode(bytes)
+                .or_else(|_| {
+                    codec::decode(bytes)
+                        .map(|(fence, disposition)| (fence, disposition, None, false))
+                })?;
+            Ok(Self { sender_fence, disposition, send_id, follows_task_end, times: None })
         })
     }
 }
@@ -399,9 +436,12 @@ mod tests {
                 disposition,
                 send_id: None,
                 follows_task_end: false,
+                times: None,
             };
-            assert_eq!(hex::encode(codec::encode(&receipt)), format!("{expected}0000"));
-            assert_eq!(ReceiptContent::decode(&hex::decode(expected).unwrap()), Ok(receipt));
+            assert_eq!(hex::encode(codec::encode(&receipt)), format!("{expected}000000"));
+            for earlier in [expected, &format!("{expected}0000")] {
+                assert_eq!(ReceiptContent::decode(&hex::decode(earlier).unwrap()), Ok(receipt));
+            }
         }
     }
 

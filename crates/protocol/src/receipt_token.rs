@@ -7,7 +7,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Envelope, EnvelopeKind, Timestamp, Tip, codec};
+use crate::content::RecipientTimes;
+use crate::{Envelope, EnvelopeKind, SendId, Timestamp, Tip, codec};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReceiptToken(pub [u8; 16]);
@@ -25,10 +26,25 @@ pub struct TokenOffer {
 }
 
 impl ReceiptToken {
-    /// Returns `None` for a message, and for a sealed receipt, which is longer than a token.
-    pub fn from_envelope(envelope: &Envelope) -> Option<Self> {
-        let bytes = envelope.sealed[..].try_into().ok()?;
-        (envelope.header.kind == EnvelopeKind::Receipt).then_some(Self(bytes))
+    /// Returns the token and its masked times. A sealed receipt is longer than both.
+    pub fn from_envelope(envelope: &Envelope) -> Option<(Self, Option<RecipientTimes>)> {
+        let (token, rest) = envelope.sealed.split_first_chunk()?;
+        let times = <[u8; 16]>::try_from(rest).ok().map(Into::into);
+        (envelope.header.kind == EnvelopeKind::Receipt && (rest.is_empty() || times.is_some()))
+            .then_some((Self(*token), times))
+    }
+
+    /// Returns the `sealed` field of a receipt.
+    pub fn encode_receipt(self, masked_times: Option<RecipientTimes>) -> Vec<u8> {
+        self.0.into_iter().chain(masked_times.into_iter().flat_map(<[u8; 16]>::from)).collect()
+    }
+
+    /// Hides `times` from hubs, which do not know `send_id`. A second call restores them.
+    /// Nothing authenticates them, so nothing may depend on them.
+    pub fn mask_times(self, send_id: SendId, times: RecipientTimes) -> RecipientTimes {
+        let mask = blake3::hash(&codec::encode(&("zoweave/4/receipt-times", self, send_id)));
+        let bytes = <[u8; 16]>::from(times);
+        std::array::from_fn::<_, 16, _>(|index| bytes[index] ^ mask.as_bytes()[index]).into()
     }
 
     /// Binds the token to the header of its receipt. `recipient_tip` is the tip whose key encrypted

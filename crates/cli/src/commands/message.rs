@@ -254,6 +254,11 @@ fn print_message_info(output: Output, info: &MessageInfo) -> Result<()> {
         ("peer", &format_optional(info.wait.as_ref().map(|wait| &wait.peer))),
         ("age", &format_optional(info.age_ms.map(format_age))),
         ("task", &format_optional(info.task)),
+        ("accepted at", &format_optional(info.times.and_then(|times| times.accepted_at))),
+        ("arrived at", &format_optional(info.times.and_then(|times| times.arrived_at))),
+        ("claimed at", &format_optional(info.times.and_then(|times| times.claimed_at))),
+        ("settled at", &format_optional(info.times.and_then(|times| times.settled_at))),
+        ("finished at", &format_optional(info.times.map(|times| times.finished_at))),
         ("expires at", &info.expires_at),
     ]);
     output.print(info, text)

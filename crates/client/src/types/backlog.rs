@@ -67,6 +67,10 @@ pub enum WaitCause {
     InboxFull,
     Queued,
     Claimed,
+    /// The recipient's node has the message, and needs a current notice of its sender.
+    SenderUnverified,
+    /// The recipient's node has the message, and waits for its own hub.
+    ClaimUnconfirmed,
 }
 
 zoweave_types::implement_display_from_serde!(Hop, WaitCause);
@@ -111,6 +115,13 @@ impl WaitCause {
             }
             Self::RecipientLinkBusy => (RecipientHub, "the link to the recipient's node"),
             Self::InboxFull => (RecipientHub, "space in the recipient's inbox"),
+            Self::SenderUnverified => (
+                SenderHub,
+                "a current notice of the sender, which the recipient's node has requested from the sender's hub",
+            ),
+            Self::ClaimUnconfirmed => {
+                (RecipientHub, "the recipient's hub to confirm that a consumer may get it")
+            }
             Self::Queued => (RecipientNode, "a consumer at the recipient's node"),
             Self::Claimed => {
                 (Consumer, "the acknowledgement of the recipient's consumer, which has claimed it")

@@ -165,4 +165,22 @@ pub struct MessageInfo {
     /// For a pending message, the time since the node accepted it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub age_ms: Option<u64>,
+    /// For a finished message, where its time went.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub times: Option<MessageTimes>,
+}
+
+/// The three times on the recipient's clock are absent if its first receipt was lost.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MessageTimes {
+    /// When this node accepted the send.
+    pub accepted_at: Option<Timestamp>,
+    /// When the recipient's node stored the message.
+    pub arrived_at: Option<Timestamp>,
+    /// When it last offered the message to a consumer. Absent after that node's restart.
+    pub claimed_at: Option<Timestamp>,
+    /// When the message got its outcome there.
+    pub settled_at: Option<Timestamp>,
+    /// When this node learned the outcome.
+    pub finished_at: Timestamp,
 }

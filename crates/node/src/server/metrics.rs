@@ -82,6 +82,11 @@ fn add_message_metrics(metrics: &mut Metrics, statistics: NodeStatistics) {
     let failed_count = counters.failed_counts.values().sum();
     let outcomes = [("delivered", counters.delivered_count), ("failed", failed_count)];
     metrics.add_counters("node_outcomes", "Outcomes of sent messages", "state", outcomes);
+    metrics.add_histogram(
+        "node_delivery",
+        "Time from a send to delivered",
+        counters.delivery_latency,
+    );
     metrics.add_counters("node_failures", "Failed messages", "reason", counters.failed_counts);
     for (name, help, value) in [
         ("node_received_messages", "Messages that entered the inbox", counters.received_count),

@@ -249,6 +249,10 @@ pub enum Location {
     Claimed,
     /// The recipient's node has the outcome, and sends its receipt again.
     Finished,
+    /// The recipient's node has the message, and needs a current notice of its sender.
+    AwaitingNotice,
+    /// The recipient's node has the message, and its hub has not attached the agent or confirmed the claim.
+    AwaitingHub,
 }
 
 /// Why a hop did not take an envelope. A refusal is not authenticated end to end, so it is never a

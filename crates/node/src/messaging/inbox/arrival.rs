@@ -259,7 +259,7 @@ impl Recorder<'_> {
                 follows_task_end: false,
             };
             let task = accepted.content.task.filter(|_| !may_be_pruned);
-            self.backlog.store_outcome(services, key, task, finished, accepted.sender.home);
+            self.backlog.store_outcome(services, key, task, finished, accepted.sender.home, None);
             self.backlog.expiry.handle_new_record(services, key, &finished, services.expiry_time());
         } else {
             let mut message = self.create_message(services, key, send, accepted);

@@ -25,11 +25,26 @@ pub(super) fn answer_probe(
         let needs_link = message.follows_gap()
             && (*purpose == ProbePurpose::LocateFirst
                 || backlog.is_predecessor_missing(services, key, message.link));
+        let confirmed_version =
+            services.identity.get_agent(key.agent).map(|agent| agent.confirmed_version());
+        let is_notice_expired = services.now().wall.duration_since(message.copy.notice_issued_at)
+            > services.context.config.settings.max_notice_age();
         return match message.state {
             _ if needs_link || message.dead_letter_reason.is_some() => Location::Missing,
             _ if may_have_moved(header, message.link, message.copy.expires_at) => Location::Missing,
-            State::Claimed { .. } => Location::Claimed,
             State::AwaitingCopy | State::Stranded { .. } => Location::Missing,
+            State::Claimed { .. }
+                if backlog.consumers.get_unseen_version(&message) > confirmed_version =>
+            {
+                Location::AwaitingHub
+            }
+            State::Claimed { .. } => Location::Claimed,
+            _ if !services.is_attached(key.agent) || !services.pins.is_synchronized() => {
+                Location::AwaitingHub
+            }
+            _ if is_notice_expired && backlog.pending_checks.contains_message(key) => {
+                Location::AwaitingNotice
+            }
             _ => Location::Queued,
         };
     }

@@ -58,6 +58,7 @@ pub(super) fn build_receipt(
         is_in_order: false,
         is_resealed: false,
         follows_task_end: false,
+        times: None,
         disposition,
     }
 }

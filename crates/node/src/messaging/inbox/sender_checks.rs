@@ -77,6 +77,10 @@ impl PendingChecks {
         self.timers.set_if_earlier(key.sender, now + RECHECK_INTERVAL);
     }
 
+    pub fn contains_message(&self, key: InboxKey) -> bool {
+        self.messages.get(&key.sender).is_some_and(|messages| messages.contains_key(&key))
+    }
+
     pub fn contains_queue(&self, queue: &QueueKey) -> bool {
         self.message_counts.contains_key(queue)
     }

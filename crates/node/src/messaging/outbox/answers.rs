@@ -1,7 +1,9 @@
 //! Handles the answers to a transmitted message: the recipient's receipt, and a hub's
 //! answer to a transfer or a probe.
 
-use zoweave_protocol::content::{Disposition, RECEIPT_EXPIRY_EXTENSION, ReceiptContent};
+use zoweave_protocol::content::{
+    Disposition, RECEIPT_EXPIRY_EXTENSION, ReceiptContent, RecipientTimes,
+};
 use zoweave_protocol::receipt_token::ReceiptToken;
 use zoweave_protocol::wire::relay::{Credit, Location, ProbePurpose, Refusal, TransferAnswer};
 use zoweave_protocol::{EnvelopeHeader, EnvelopeKey, Failure, FailureReason, Instant, Name};
@@ -20,7 +22,7 @@ impl Outbox {
         &mut self,
         services: &mut Services,
         header: &EnvelopeHeader,
-        ReceiptContent { disposition, send_id, follows_task_end, .. }: ReceiptContent,
+        ReceiptContent { disposition, send_id, follows_task_end, times, .. }: ReceiptContent,
     ) {
         let Some((key, message)) = find_answered_message(services, header) else { return };
         let (agent, id) = key;
@@ -41,10 +43,9 @@ impl Outbox {
                     failure.may_have_been_processed |= message.is_expiry_lowered;
                 }
                 self.record_progress(services.now().monotonic, &stream_key);
-                if follows_task_end {
-                    self.record_outcome(services, key, &message, result);
-                } else {
-                    self.finish_message(services, key, &message, result);
+                let failure = self.record_outcome(services, key, &message, result, times);
+                if let Some(failure) = failure.filter(|_| !follows_task_end) {
+                    super::report_failure_to_task(services, key, &message, failure);
                 }
             }
             Disposition::Queued | Disposition::Claimed => {}
@@ -77,13 +78,20 @@ impl Outbox {
         services: &mut Services,
         header: &EnvelopeHeader,
         token: ReceiptToken,
+        masked_times: Option<RecipientTimes>,
     ) -> bool {
         let Some((key, message)) = find_answered_message(services, header) else { return true };
         let digest = token.compute_digest(header.sender_tip, header.expires_at);
         let is_valid = message.token_digest == Some(digest);
         if is_valid {
+            let times = message
+                .send
+                .zip(masked_times)
+                .map(|(send, times)| token.mask_times(send.id, times));
             self.record_progress(services.now().monotonic, &message.build_stream_key(key.0));
-            self.finish_message(services, key, &message, Ok(()));
+            if let Some(failure) = self.record_outcome(services, key, &message, Ok(()), times) {
+                super::report_failure_to_task(services, key, &message, failure);
+            }
         }
         is_valid
     }

@@ -121,6 +121,7 @@ impl Outbox {
                     waiting_for,
                     wait,
                     age_ms: age.map(|age| age.as_millis() as u64),
+                    times: None,
                 })
             }
             MessageRecord::Finished(message) => Ok(MessageInfo {
@@ -131,6 +132,7 @@ impl Outbox {
                 waiting_for: None,
                 wait: None,
                 age_ms: None,
+                times: Some(message.describe_times()),
             }),
         }
     }
@@ -183,10 +185,10 @@ impl Outbox {
             (WaitCause::SenderNotAttached, cause.or_else(|| Some(format!("its state is {state}"))))
         } else if !services.pins.is_synchronized() {
             (WaitCause::PinsOutdated, None)
-        } else if !is_transmitted
-            && let Resolution::Pending =
-                services.pins.resolve_peer(services.context, message.recipient, stream.hub)
+        } else if let Resolution::Pending =
+            services.pins.resolve_peer(services.context, message.recipient, stream.hub)
         {
+            // A probe needs the lookup too, so any diagnosis may be outdated.
             (WaitCause::KeyLookup, None)
         } else {
             since = stream.diagnosis.map(|(_, since)| since);
@@ -222,6 +224,7 @@ impl Outbox {
         let peer = match cause {
             WaitCause::SenderNotAttached
             | WaitCause::PinsOutdated
+            | WaitCause::SenderUnverified
             | WaitCause::SenderLinkBusy
             | WaitCause::SenderHubSilent => {
                 get_hub_name(services, Some(services.identity.get_agent(agent)?.hub()))
@@ -230,6 +233,7 @@ impl Outbox {
             | WaitCause::RecipientHubUnreachable
             | WaitCause::RecipientHubSilent
             | WaitCause::HubLinkBusy
+            | WaitCause::ClaimUnconfirmed
             | WaitCause::RecipientHubRecovering => get_hub_name(services, stream.hub),
             _ => None,
         };
@@ -270,5 +274,7 @@ fn convert_location(location: Location) -> WaitCause {
         Location::InboxFull => WaitCause::InboxFull,
         Location::Queued => WaitCause::Queued,
         Location::Claimed => WaitCause::Claimed,
+        Location::AwaitingNotice => WaitCause::SenderUnverified,
+        Location::AwaitingHub => WaitCause::ClaimUnconfirmed,
     }
 }

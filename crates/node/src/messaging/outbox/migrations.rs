@@ -98,6 +98,7 @@ pub const SHRINK_OUTCOMES: Migration = Migration {
                 task,
                 retained_until,
                 send,
+                times: None,
             };
             store.put(&FINISHED, &key, &finished);
         })

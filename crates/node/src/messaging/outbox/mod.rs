@@ -33,6 +33,7 @@ use std::collections::VecDeque;
 
 use zoweave_client::types::{EventData, MessageKey};
 use zoweave_protocol::collections::{HashMap, HashSet};
+use zoweave_protocol::content::RecipientTimes;
 use zoweave_protocol::{AgentId, Failure, FailureReason, HubId, Instant, MessageId};
 use zoweave_runtime::scheduling::{RoundTripEstimator, Waiters};
 use zoweave_runtime::{RequestId, Store, Timers};
@@ -245,11 +246,8 @@ impl Outbox {
         message: &PendingMessage,
         result: Result<(), Failure>,
     ) {
-        if let Some(failure) = self.record_outcome(services, key, message, result)
-            && let Some((task_key, part)) =
-                message.find_current_task(services.store(), key).zip(message.task)
-        {
-            services.tasks.handle_send_failure(services.context, task_key, part, failure.reason);
+        if let Some(failure) = self.record_outcome(services, key, message, result, None) {
+            report_failure_to_task(services, key, message, failure);
         }
     }
 
@@ -260,6 +258,7 @@ impl Outbox {
         key: OutboxKey,
         message: &PendingMessage,
         result: Result<(), Failure>,
+        times: Option<RecipientTimes>,
     ) -> Option<Failure> {
         let (agent, id) = key;
         let stream_key = message.build_stream_key(agent);
@@ -289,7 +288,17 @@ impl Outbox {
         );
 
         let result = if self.is_cut_off(message) { Err(EXPIRED) } else { result };
-        let finished = message.to_finished(key, result, services.expiry_time());
+        let finished =
+            FinishedMessage { times, ..message.to_finished(key, result, services.expiry_time()) };
+        if let Some(created_at) =
+            message.created_at.filter(|_| result.is_ok() && message.task.is_none())
+        {
+            services
+                .context
+                .counters
+                .delivery_latency
+                .record_duration(now.wall.duration_since(created_at));
+        }
         services.store_mut().charge_account(&build_outcome_account(), 0);
         services.store_mut().delete(&BODIES, &message.position);
         services
@@ -318,4 +327,17 @@ fn get_task_failure(
     services
         .tasks
         .get_failure_reason(services.store(), message.find_current_task(services.store(), key)?)
+}
+
+fn report_failure_to_task(
+    services: &mut Services,
+    key: OutboxKey,
+    message: &PendingMessage,
+    failure: Failure,
+) {
+    if let Some((task_key, part)) =
+        message.find_current_task(services.store(), key).zip(message.task)
+    {
+        services.tasks.handle_send_failure(services.context, task_key, part, failure.reason);
+    }
 }

@@ -1,6 +1,7 @@
 //! The stored form of a finished message. journal/bounded-state.md has its size.
 
 use serde::{Deserialize, Serialize};
+use zoweave_protocol::content::RecipientTimes;
 use zoweave_protocol::{AgentId, Failure, TaskId};
 
 use super::tables::FinishedMessage;
@@ -16,6 +17,8 @@ pub(super) struct StoredOutcome {
     retained_until: TimeOffset,
     fingerprint: u32,
     task: Option<TaskId>,
+    /// The fields of [`RecipientTimes`].
+    times: Option<(TimeOffset, Option<u32>, u32)>,
 }
 
 impl From<FinishedMessage> for StoredOutcome {
@@ -29,6 +32,7 @@ impl From<FinishedMessage> for StoredOutcome {
             task,
             retained_until,
             send,
+            times,
         } = message;
         let (acceptance, expiry) = compute_time_bases(send);
         Self {
@@ -40,6 +44,13 @@ impl From<FinishedMessage> for StoredOutcome {
             retained_until: TimeOffset::new(retained_until, expires_at),
             fingerprint,
             task,
+            times: times.map(|times| {
+                (
+                    TimeOffset::new(times.arrived_at, acceptance),
+                    times.claim_delay_ms,
+                    times.settlement_delay_ms,
+                )
+            }),
         }
     }
 }
@@ -58,6 +69,13 @@ impl From<StoredOutcome> for FinishedMessage {
             task: stored.task,
             retained_until: stored.retained_until.add_to(expires_at),
             send,
+            times: stored.times.map(|(arrival, claim_delay_ms, settlement_delay_ms)| {
+                RecipientTimes {
+                    arrived_at: arrival.add_to(acceptance),
+                    claim_delay_ms,
+                    settlement_delay_ms,
+                }
+            }),
         }
     }
 }
@@ -82,17 +100,23 @@ mod tests {
             task: None,
             retained_until: Timestamp(send.accepted_at_run_time.0 + send.lifetime_ms),
             send: Some(send),
+            times: Some(RecipientTimes {
+                arrived_at: Timestamp(send.accepted_at.0 + 40),
+                claim_delay_ms: Some(5),
+                settlement_delay_ms: 20,
+            }),
         };
-        assert_eq!(codec::compute_encoded_size(&message), 83);
+        assert_eq!(codec::compute_encoded_size(&message), 88);
     }
 
     proptest! {
         #[test]
-        fn any_outcome_decodes_unchanged(send in generate_send(), times: [u64; 3], fingerprint: u32, task: Option<[u8; 16]>, is_delivered: bool) {
+        fn any_outcome_decodes_unchanged(send in generate_send(), times: [u64; 3], recipient_times: Option<(u64, Option<u32>, u32)>, fingerprint: u32, task: Option<[u8; 16]>, is_delivered: bool) {
             let [expires_at, finished_at, retained_until] = times.map(Timestamp);
             let failure = Failure { reason: FailureReason::Expired, may_have_been_processed: true };
             let (result, task) = (if is_delivered { Ok(()) } else { Err(failure) }, task.map(TaskId));
-            let message = FinishedMessage { result, recipient: AgentId::MAX, expires_at, finished_at, fingerprint, task, retained_until, send };
+            let times = recipient_times.map(|(arrival, claim_delay_ms, settlement_delay_ms)| RecipientTimes { arrived_at: Timestamp(arrival), claim_delay_ms, settlement_delay_ms });
+            let message = FinishedMessage { result, recipient: AgentId::MAX, expires_at, finished_at, fingerprint, task, retained_until, send, times };
             prop_assert_eq!(codec::decode(&codec::encode(&message)), Ok(message));
         }
     }

@@ -1,7 +1,8 @@
 //! The outbox's rows.
 
 use serde::{Deserialize, Serialize};
-use zoweave_protocol::content::{MessageBody, TaskPart};
+use zoweave_client::types::MessageTimes;
+use zoweave_protocol::content::{MessageBody, RecipientTimes, TaskPart};
 use zoweave_protocol::expiry_chain::ExpiryChain;
 use zoweave_protocol::receipt_token::TokenDigest;
 use zoweave_protocol::send_identity::SendIdentity;
@@ -108,6 +109,22 @@ pub(super) struct FinishedMessage {
     /// In run time.
     pub retained_until: Timestamp,
     pub send: Option<SendIdentity>,
+    pub times: Option<RecipientTimes>,
+}
+
+impl FinishedMessage {
+    pub fn describe_times(&self) -> MessageTimes {
+        let add_delay = |delay_ms: u32| {
+            Some(Timestamp(self.times?.arrived_at.0.saturating_add(delay_ms.into())))
+        };
+        MessageTimes {
+            accepted_at: self.send.map(|send| send.accepted_at),
+            arrived_at: add_delay(0),
+            claimed_at: self.times.and_then(|times| add_delay(times.claim_delay_ms?)),
+            settled_at: self.times.and_then(|times| add_delay(times.settlement_delay_ms)),
+            finished_at: self.finished_at,
+        }
+    }
 }
 
 impl PendingMessage {
@@ -129,6 +146,7 @@ impl PendingMessage {
             task,
             retained_until,
             send,
+            times: None,
         }
     }
 

@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use zoweave_protocol::collections::HashMap;
-use zoweave_protocol::content::{Disposition, RECEIPT_EXPIRY_EXTENSION, ReceiptContent};
+use zoweave_protocol::content::{
+    Disposition, RECEIPT_EXPIRY_EXTENSION, ReceiptContent, RecipientTimes,
+};
 use zoweave_protocol::send_identity::SendIdentity;
 use zoweave_protocol::session_log::LoggedClaim;
 use zoweave_protocol::wire::Lane;
@@ -43,6 +45,7 @@ pub struct Receipt {
     pub is_resealed: bool,
     /// See [`ReceiptContent::follows_task_end`].
     pub follows_task_end: bool,
+    pub times: Option<RecipientTimes>,
     pub disposition: Disposition,
 }
 
@@ -70,6 +73,7 @@ impl Receipt {
             disposition,
             send_id: self.send.map(|send| send.id),
             follows_task_end: self.follows_task_end,
+            times: self.times,
         }
     }
 }
@@ -243,7 +247,10 @@ pub fn transmit_receipts(services: &mut Services, transmitter: &mut Transmitter)
             path: None,
         };
         let plaintext = match services.receipts.tokens.take_token(&receipt, &attached) {
-            Some(token) => Plaintext::Token(token),
+            Some(token) => {
+                let times = receipt.send.zip(receipt.times);
+                Plaintext::Token(token, times.map(|(send, times)| token.mask_times(send.id, times)))
+            }
             None => Plaintext::Receipt(receipt.to_content(services, attached.fence)),
         };
         transmitter.queue_transmission(services, transmission, plaintext);

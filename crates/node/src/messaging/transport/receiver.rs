@@ -360,8 +360,10 @@ impl Receiver {
                 }
                 (Rejection::SenderNotVerified, error.to_string())
             }
-            SenderCheck::Accept(_) if let Some(token) = ReceiptToken::from_envelope(envelope) => {
-                if outbox.redeem_token(services, header, token) {
+            SenderCheck::Accept(_)
+                if let Some((token, times)) = ReceiptToken::from_envelope(envelope) =>
+            {
+                if outbox.redeem_token(services, header, token, times) {
                     transmitter.record_peer_pin(header);
                     self.answer_arrival(&arrival, TransferAnswer::ACCEPTED);
                     return None;
@@ -617,6 +619,7 @@ fn request_new_copy(
             is_in_order: false,
             is_resealed: false,
             follows_task_end: false,
+            times: None,
             disposition: Disposition::Rejected {
                 sender_sequence_number: header.sender_tip.sequence_number,
                 rejection,

@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::{CryptoRng, SeedableRng};
 use zoweave_protocol::codec::{self, SplitEncoding};
 use zoweave_protocol::collections::HashMap;
-use zoweave_protocol::content::{MessageBody, MessageContent, ReceiptContent};
+use zoweave_protocol::content::{MessageBody, MessageContent, ReceiptContent, RecipientTimes};
 use zoweave_protocol::file_transfer::{FilePart, FileRequest, FileResponse};
 use zoweave_protocol::receipt_token::ReceiptToken;
 use zoweave_protocol::sealing::{SealError, SealRequest, Sealer};
@@ -32,7 +32,7 @@ use crate::pins::Peer;
 pub enum Plaintext {
     Receipt(ReceiptContent),
     /// Leaves unsealed.
-    Token(ReceiptToken),
+    Token(ReceiptToken, Option<RecipientTimes>),
     Withdrawal(Box<MessageContent>),
     /// The stored body replaces the content's.
     Message(Box<MessageContent>, DeferredValue<MessageBody>),
@@ -96,7 +96,7 @@ impl Plaintext {
     pub fn size_bytes(&self) -> usize {
         match self {
             Self::Receipt(content) => size_of_val(content),
-            Self::Token(token) => size_of_val(token),
+            Self::Token(token, times) => size_of_val(token) + size_of_val(times),
             Self::Withdrawal(_) => size_of::<MessageContent>(),
             Self::Message(_, body) => body.byte_count(),
             Self::FileRequest(request) | Self::MissingFile(request) => size_of_val(request),
@@ -107,7 +107,7 @@ impl Plaintext {
     fn encode(self) -> Result<SplitEncoding, StoreError> {
         Ok(match self {
             Self::Receipt(content) => codec::encode(&content).into(),
-            Self::Token(_) => unreachable!("a token is not sealed"),
+            Self::Token(..) => unreachable!("a token is not sealed"),
             Self::Withdrawal(content) => codec::encode(&content).into(),
             Self::Message(mut content, body) => {
                 content.body = body.load()?;
@@ -220,8 +220,8 @@ impl SealingQueue {
                 (build_header(key, &attached, peer, expires_at), peer.encryption_key);
             let credentials =
                 self.credentials.get_credentials(&io.store, identity, &attached, key.recipient);
-            if let Plaintext::Token(token) = plaintext {
-                let sealed = token.0.to_vec().into();
+            if let Plaintext::Token(token, times) = plaintext {
+                let sealed = token.encode_receipt(times).into();
                 finished.push((tag, transmission, Ok(Envelope { header, credentials, sealed })));
                 continue;
             }

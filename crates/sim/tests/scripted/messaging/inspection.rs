@@ -1,6 +1,7 @@
 //! The sender's node says where a message waits, lists the pending ones, and cancels them.
 
 use zoweave_client::types::{Hop, MessageState, StreamInfo, WaitCause};
+use zoweave_protocol::wire::SessionFrame;
 use zoweave_sim::{ConsumerMode, StopKind};
 
 use super::*;
@@ -62,6 +63,45 @@ fn wait_names_the_hop_and_the_cause_within_seconds_of_a_change() {
         });
         assert_eq!((wait.cause, wait.peer.as_str()), (expected_cause, expected_peer));
     }
+}
+
+/// Delivers a message to an idle consumer's inbox, applies `fault`, and starts the consumer.
+fn diagnose_queued_message(fault: impl FnOnce(&mut Simulation)) -> (WaitCause, String) {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    let message = send_text(&mut simulation, &alice, &bob, "where");
+    simulation.run_for(SETTLE_TIME);
+    fault(&mut simulation);
+    simulation.set_consumer_mode(1, ConsumerMode::Hold);
+    let [_, wait] = [(); 2].map(|()| {
+        simulation.run_for(Duration::from_secs(3));
+        get_message_info(&mut simulation, &alice, &message).wait.unwrap()
+    });
+    (wait.cause, wait.peer)
+}
+
+#[test]
+fn wait_names_the_hub_that_confirms_no_claim() {
+    let wait = diagnose_queued_message(|simulation| {
+        simulation.set_frame_filter(|_, receiver, frame| match frame {
+            Frame::Session(SessionFrame::ConfirmVersions(_)) if receiver == BOB_NODE => {
+                FrameAction::Drop
+            }
+            _ => FrameAction::Deliver,
+        })
+    });
+    assert_eq!(wait, (WaitCause::ClaimUnconfirmed, "hub1".into()));
+}
+
+#[test]
+fn wait_names_the_absent_hub_whose_notices_have_expired() {
+    let waits = [0, 1].map(|hub| {
+        diagnose_queued_message(|simulation| {
+            simulation.stop_host(Host::Hub(hub), StopKind::PowerLoss);
+            simulation.run_for(simulation.settings().notice_ttl + Duration::from_mins(1));
+        })
+    });
+    assert_eq!(waits.clone().map(|(_, peer)| peer), ["hub0", "hub1"], "{waits:?}");
 }
 
 #[test]

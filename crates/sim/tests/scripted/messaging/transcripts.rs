@@ -423,3 +423,57 @@ fn run_conversation(seed: u64) {
 fn readers_get_each_update_once_and_senders_learn_the_truth_under_faults() {
     (0..200).for_each(run_conversation);
 }
+
+#[test]
+fn suspended_task_resumes_once_for_each_answer_under_faults() {
+    for seed in 0..12 {
+        let (mut simulation, alice, bob) =
+            open_task(Options { seed, ..Options::default() }, 3_600_000);
+        let mut random = SmallRng::seed_from_u64(seed);
+        let mut inject_fault = |simulation: &mut Simulation| {
+            let agent = [&alice.agent, &bob][random.random_range(0..2)];
+            if random.random() {
+                simulation.stop_host(Host::Node(agent.node), StopKind::PowerLoss);
+                simulation.run_for(Duration::from_secs(random.random_range(0..40)));
+                simulation.start_host(Host::Node(agent.node));
+            } else {
+                simulation.rotate_agent(
+                    agent,
+                    RotateRequest { emergency: random.random(), replace_secret: None },
+                );
+            }
+            simulation.wait_for_state(agent, AgentState::Attached);
+        };
+        for step in 0..5 {
+            let name = format!("worker-{}", step % 2);
+            let (mut worker, request) = start_attempt(&mut simulation, &bob, &name, LONG_LEASE);
+            let expected = (step > 0).then(|| Payload::from(format!("step {}", step - 1)));
+            assert_eq!((request.attempt, &request.checkpoint), (1, &expected), "seed {seed}");
+            if step > 0 {
+                let entries = worker.read_page(&mut simulation, 60_000).unwrap().entries;
+                assert_eq!(
+                    Vec::from_iter(entries.into_iter().map(|entry| entry.payload)),
+                    [expected.unwrap()]
+                );
+                worker.acknowledge(&mut simulation);
+            }
+            let checkpoint = Some(format!("step {step}").into());
+            let question = UpdateTaskRequest {
+                state: Some(TaskState::InputRequired),
+                checkpoint,
+                ..Default::default()
+            };
+            worker.try_update(&mut simulation, question).unwrap();
+            let consumer = create_consumer(&name, 1);
+            let status = settle_message(&mut simulation, &consumer, Settlement::Suspend, &request);
+            assert_eq!(status, SettleStatus::Confirmed);
+            inject_fault(&mut simulation);
+            let mut other = PollRequest { wait_ms: 10_000, ..create_consumer("other", 1) };
+            assert_eq!(poll_inbox(&mut simulation, &mut other), [], "seed {seed}");
+            let answer =
+                UpdateTaskRequest { payload: format!("step {step}").into(), ..Default::default() };
+            alice.try_update(&mut simulation, answer).unwrap();
+            inject_fault(&mut simulation);
+        }
+    }
+}

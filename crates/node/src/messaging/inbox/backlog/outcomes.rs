@@ -2,9 +2,10 @@
 //!
 //! A recovery, a retirement or an access rule takes effect at once, because each claim repeats these checks.
 
+use zoweave_protocol::content::RecipientTimes;
 use zoweave_protocol::content::TaskPart;
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::{AgentId, Failure, FailureReason, HubId};
+use zoweave_protocol::{AgentId, Failure, FailureReason, HubId, Now};
 use zoweave_runtime::Store;
 
 use super::files::find_file_failure;
@@ -13,7 +14,7 @@ use crate::messaging::expiry::ExpiryTime;
 use crate::messaging::inbox::claim_markers::{find_lost_failure, is_still_released};
 use crate::messaging::inbox::dead_letters::{has_dead_letter, may_be_lost, withdraw_dead_letter};
 use crate::messaging::inbox::logged_claims::may_have_lost_claim;
-use crate::messaging::inbox::receipts::queue_outcome;
+use crate::messaging::inbox::receipts::build_outcome_receipt;
 use crate::messaging::inbox::sender_checks::is_blocked;
 use crate::messaging::inbox::stored_record::HubNumber;
 use crate::messaging::inbox::tables::{
@@ -22,6 +23,7 @@ use crate::messaging::inbox::tables::{
 use crate::messaging::inbox::task_effects;
 use crate::messaging::inbox::task_results::record_lost_update;
 use crate::messaging::services::Services;
+use crate::messaging::transport::Receipt;
 
 impl Backlog {
     pub fn acknowledge_message(
@@ -171,6 +173,7 @@ impl Backlog {
     ) {
         let was_claimed_in_order =
             message.is_claimed() && !message.is_task_update() && !message.follows_gap();
+        let times = self.measure_times(services.now(), message);
         self.remove_from_indexes(services.store(), key, message);
         self.accounts.release_message(key, &message.copy);
         services.store_mut().delete(&UNFINISHED, &key);
@@ -199,13 +202,34 @@ impl Backlog {
                 sender_hub: self.assign_hub_number(services.store_mut(), message.copy.sender_hub),
                 follows_task_end: false,
             };
-            self.store_outcome(services, key, message.copy.task, finished, message.copy.sender_hub);
+            self.store_outcome(
+                services,
+                key,
+                message.copy.task,
+                finished,
+                message.copy.sender_hub,
+                Some(times),
+            );
             let run_time = message.arrival_run_time.unwrap_or_default();
             let arrival = ExpiryTime { wall: message.copy.accepted_at, run_time };
             self.expiry.handle_new_record(services, key, &finished, arrival);
         }
         self.gaps.notify_successors(key);
         self.handle_finished_task_message(services, key, message);
+    }
+
+    fn measure_times(&self, now: Now, message: &InboxMessage) -> RecipientTimes {
+        let arrived_at = message.copy.accepted_at;
+        let total = now.wall.duration_since(arrived_at);
+        let claim_delay = (self.consumers.get_offer_time(message))
+            .map(|time| total.saturating_sub(now.monotonic.duration_since(time)));
+        let to_milliseconds =
+            |delay: std::time::Duration| delay.as_millis().try_into().unwrap_or(u32::MAX);
+        RecipientTimes {
+            arrived_at,
+            claim_delay_ms: claim_delay.map(to_milliseconds),
+            settlement_delay_ms: to_milliseconds(total),
+        }
     }
 
     pub fn assign_hub_number(&mut self, store: &mut Store, hub: HubId) -> HubNumber {
@@ -220,6 +244,7 @@ impl Backlog {
         task: Option<TaskPart>,
         mut finished: FinishedMessage,
         sender_hub: HubId,
+        times: Option<RecipientTimes>,
     ) {
         let task = task_effects::filter_current_task(services, key, task, finished.send);
         finished.follows_task_end = finished.result.is_err()
@@ -227,7 +252,7 @@ impl Backlog {
         services.store_mut().charge_account(&build_finished_account(sender_hub, key.sender), 0);
         services.store_mut().put(&FINISHED, &key, &finished);
 
-        queue_outcome(services, key, finished);
+        services.receipts.push(Receipt { times, ..build_outcome_receipt(key, finished) });
         if let (Some(part), Err(failure)) = (task, finished.result) {
             let task_key = key.to_task_stream(part).key();
             services.tasks.handle_receive_failure(

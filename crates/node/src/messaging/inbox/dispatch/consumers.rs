@@ -320,6 +320,18 @@ impl Consumers {
             .is_some_and(|(consumer, position)| consumer.withheld_offers.contains_key(&position))
     }
 
+    /// Returns when this process claimed `message` for its consumer, or later offered it.
+    pub fn get_offer_time(&self, message: &InboxMessage) -> Option<Instant> {
+        let State::Claimed { consumer, .. } = &message.state else { return None };
+        self.get(consumer)?.claims.get(&message.position?)?.since
+    }
+
+    /// Returns the state version for whose confirmation the first offer of `message` waits.
+    pub fn get_unseen_version(&self, message: &InboxMessage) -> Option<StateVersion> {
+        let State::Claimed { consumer, .. } = &message.state else { return None };
+        self.get(consumer)?.offers.get(&message.position?)?.unseen_version
+    }
+
     /// Lets the claim at `position` share the slot of its task's request.
     pub fn add_input_claim(&mut self, name: &Name, position: u64) {
         if let Some(consumer) = self.consumers.get_mut(name) {
