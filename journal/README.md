@@ -100,6 +100,9 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [stream-order](stream-order.md) | One index for a stream's order |
 | [task-ownership](task-ownership.md) | Who gets a task's messages |
 | [task-transcript](task-transcript.md) | Transcripts in the node, readers as cursors, and streamed output |
+| [token-streams](token-streams.md) | Where the time of 200 token streams goes |
+| [workers](workers.md) | One poll for many agents, retries, suspended tasks, children, and the times of a message |
+| [client-replicas](client-replicas.md) | How clients find the active replica |
 | [large-payloads](large-payloads.md) | Sending 16 MiB without delaying small messages |
 | [files](files.md) | A file of any size as one message |
 | [other-workloads](other-workloads.md) | Workloads other than steady 1 KiB messages |

@@ -103,12 +103,7 @@ The stores of the second show an open task whose request is back in its queue, a
 did not serve it. Its lease also expired about 7 s earlier than an open poll allows, as if its connection had closed while it was stopped. That test now prints the worker's exit status and the queue's consumers.
 
 **The window is per task, and the inbox's share is not.** A requester that reads many large streams one after the other can deadlock: the unread entries of the others fill
-the share, as 20 streams of 40 MiB did on a disk of 300 MiB. A task with a waiting read needs reserved space.
-
-## The next steps
-
-- **Many agents in one poll.** The route already takes any agents. The libraries have one reader per agent; it must move to the client, with the inbox's consumer.
-- **Suspended tasks.** A handler's state would be one more kind of entry in the worker's transcript, and the request would return to its queue when an input arrives. Any worker then resumes at `read_index`: the selection state is already in the node, and `route_task` already runs at each claim.
+the share, as 20 streams of 40 MiB did on a disk of 300 MiB. [58.5](bugs/58.5-unread-tasks-block-the-read-one.md) has the later fix, and [token-streams.md](token-streams.md) and [workers.md](workers.md) the later work.
 
 ## The Rust client's prefetch blocked reads
 

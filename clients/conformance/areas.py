@@ -1,4 +1,4 @@
-"""A federation of six hubs in two areas, with a delay between the areas."""
+"""A federation of eight hubs in two areas, with a delay between the areas."""
 
 import asyncio
 import multiprocessing
@@ -12,7 +12,8 @@ from pathlib import Path
 
 from federation import EXECUTABLE, Node, reserve_port, run_node, run_zoweave, wait_until
 
-_HUB_COUNT = 6
+# A group of six can then have its majority in one area.
+_HUB_COUNT = 8
 
 
 @contextmanager

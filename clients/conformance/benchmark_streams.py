@@ -1,6 +1,6 @@
 """Times token streams from a worker in each language to a Python requester in another area.
 
-Six hubs, both nodes, the worker and the requester share a few cores. The workers write on a
+Eight hubs, both nodes, the worker and the requester share a few cores. The workers write on a
 schedule, so a token's delay counts from the time at which it was due. It includes the network's.
 """
 

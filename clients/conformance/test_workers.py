@@ -9,6 +9,7 @@ import pytest
 
 from driver import Driver
 from federation import Node, wait_until
+from replica_proxy import MockReplica, run_mock_replica
 from test_task_updates import RemoteTask, open_task, wait_for_claims
 
 
@@ -239,3 +240,19 @@ def test_http_consumer_suspends_a_task_and_repeats_the_call(
     assert (resumed["checkpoint"], resumed["attempt"]) == ({"json": {"step": 1}}, 1)
     assert answer["payload"] == {"text": "answer"}
     assert suspend_task(request) == ["not_claimed"]
+
+
+@pytest.mark.parametrize("start_driver", ["rust", "python_async", "typescript"], indirect=True)
+def test_idle_agent_closes_its_event_stream_and_opens_another(
+    bob: Driver, alice_node: Node, start_driver: Callable[..., Driver]
+) -> None:
+    bob.start_server()
+    with run_mock_replica(alice_node.port, MockReplica("active", "register:1")) as proxy:
+        alice = start_driver("alice", alice_node.environment | {"ZOWEAVE_URL": proxy.url})
+        assert alice.send_texts(bob.address, ["first"]) == ["delivered"]
+        # Twice the clients' idle timeout.
+        time.sleep(62)
+        proxy.requests.clear()
+        assert alice.send_texts(bob.address, ["second"]) == ["delivered"]
+    first_call = next(data for data in proxy.requests if b"/v1/events" in data)
+    assert b"cursor" not in first_call

@@ -7,6 +7,8 @@
  * moment has returned, since no later poll can offer the message.
  */
 
+import { setMaxListeners } from "node:events";
+
 import { RetryLaterError, ZoweaveError } from "./errors.js";
 import { generateName } from "./names.js";
 import { createPayloadSaver } from "./files.js";
@@ -69,6 +71,8 @@ export class Consumer {
     readonly options: ConsumerOptions,
   ) {
     this.#leaseMs = options.leaseMs ?? DEFAULT_LEASE_MS;
+    // Each open settlement listens to it.
+    setMaxListeners(0, this.#failure.signal);
   }
 
   /** Yields the new messages of each poll, until `signal` is aborted. */
