@@ -67,6 +67,7 @@ impl AgentScan {
             }
             self.has_running_login = self.has_running_login
                 || (matches!(state, AgentState::Attaching | AgentState::Recovering)
+                    && !(state == AgentState::Attaching && agent.session.is_idle())
                     && agent.explain_wait(services.links).is_none());
         }
         true

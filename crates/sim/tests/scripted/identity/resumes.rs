@@ -133,6 +133,8 @@ fn restarted_node_attaches_the_agents_with_mail_without_a_grant() {
         late.iter().for_each(|agent| assert_messages_flow(&mut simulation, &bob, agent));
     }
     assert!(count_attached_agents(&mut simulation) < AGENT_COUNT * 3 / 5);
+    let status = simulation.get_node_status(0);
+    assert_eq!((status.ready, status.is_settled), (true, false));
 }
 
 #[test]
