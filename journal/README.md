@@ -59,6 +59,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [tunnels](tunnels.md) | Links through a third hub |
 | [link-liveness](link-liveness.md) | Telling a slow link from a dead one |
 | [main-job](main-job.md) | Where the time goes on 40 machines, before and after the quorum log |
+| [node-sessions](node-sessions.md) | Resuming sessions without logins, and steps that grew with the agent count |
 | [quorum-log](quorum-log.md) | Storing each node's progress at a majority |
 | [session-log](session-log.md) | Its predecessor at two hubs |
 | [report-cost](report-cost.md) | What that costs, in two memories and on two disks |
