@@ -34,8 +34,10 @@ A copy with 22,000 agents and 50,000 a second for 7 s separates the changes:
 | Before | 6,800, 5,100, 9,300 | 161,000 | 261,000 |
 | Congestion windows, and replies that wait for them | 5,300, 8,700, 6,900 | 162,000 | 41,000 |
 | Replies also wait for lookups; mean instead of lowest latency; `Scarce` shrinks windows | 10,900, 20,000, 24,200; again 9,800, 18,700, 16,400 | 76,000 | 15,000 to 24,000 |
+| All later changes, and a hub reports `Scarce` from 300 ms instead of 100 | 22,200, 20,100, 20,200 | 37,000 | 12,000 |
 
-The first of the last two runs later fell to 1,000 a second for 15 s, with idle cores, and unrelated traffic waited 4 s. We suspect the shared disk, but had not recorded sync times. It did not recur.
+At 100 ms, `Scarce` throttled the busiest recipients of nodes that kept up: six hubs at 28,000 a second had a p99 of 949 and 497 ms, against 358 and 319 at 300 ms.
+In the third row, the first run later fell to 1,000 a second for 15 s, with idle cores, and unrelated traffic waited 4 s. We suspect the shared disk, but had not recorded sync times. It did not recur.
 
 ### Options
 

@@ -8,8 +8,7 @@ use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::wire::EarlyFrame;
 use zoweave_protocol::wire::lane::{Lane, PerLane};
 use zoweave_protocol::wire::relay::{
-    CUT_THROUGH_TIMEOUT, MAX_QUEUEING_DELAY, Probe, Transfer, TransferAck, TransferAnswer,
-    WINDOW_BYTES,
+    CUT_THROUGH_TIMEOUT, Probe, Transfer, TransferAck, TransferAnswer, WINDOW_BYTES,
 };
 use zoweave_protocol::{Envelope, EnvelopeKey, EnvelopeKind, Instant};
 use zoweave_runtime::flow_control::{SendWindow, Unanswered};
@@ -22,6 +21,8 @@ use crate::links::{LinkRole, Links};
 
 /// Bounds the memory of each lane's envelopes that are in transit and not stored.
 const MAX_CUT_THROUGH_BYTES: usize = 2 * WINDOW_BYTES;
+/// A busy node that keeps up often takes over 100 ms. Senders' windows already bound the latency near this.
+const MIN_CONGESTED_LATENCY: Duration = Duration::from_millis(300);
 
 /// Identifies one transfer or probe on one link.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -114,7 +115,7 @@ impl Transmitter {
         latency: Duration,
         later_bytes: usize,
     ) -> bool {
-        latency >= MAX_QUEUEING_DELAY
+        latency >= MIN_CONGESTED_LATENCY
             && self.links.get(&link).is_some_and(|LinkState { window, .. }| {
                 window.unanswered_bytes(Lane::Bulk) + later_bytes
                     >= get_window_bytes(links, link, Lane::Bulk) / 4

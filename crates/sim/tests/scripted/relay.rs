@@ -168,9 +168,12 @@ fn envelope_for_a_responsive_node_is_not_stored() {
 
 #[test]
 fn congestion_is_reported_for_a_slow_node_but_not_for_a_fast_or_absent_one() {
-    for (is_attached, delay_ms, expected) in
-        [(true, 0, Credit::Available), (true, 150, Credit::Scarce), (false, 150, Credit::Available)]
-    {
+    for (is_attached, delay_ms, expected) in [
+        (true, 0, Credit::Available),
+        (true, 150, Credit::Available),
+        (true, 350, Credit::Scarce),
+        (false, 350, Credit::Available),
+    ] {
         let start_fixture =
             if is_attached { Fixture::start } else { Fixture::start_with_offline_recipient };
         let mut fixture = start_fixture(Quotas::default());
