@@ -61,6 +61,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [main-job](main-job.md) | Where the time goes on 40 machines, before and after the quorum log |
 | [node-sessions](node-sessions.md) | Resuming sessions without logins, and steps that grew with the agent count |
 | [quorum-log](quorum-log.md) | Storing each node's progress at a majority |
+| [replica-register](replica-register.md) | How a node's group decides which replica is active, and what a takeover costs |
 | [session-log](session-log.md) | Its predecessor at two hubs |
 | [report-cost](report-cost.md) | What that costs, in two memories and on two disks |
 | [inbox-session-log](inbox-session-log.md) | What the inbox logs, and what a recovery fails |
