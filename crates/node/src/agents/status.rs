@@ -132,9 +132,7 @@ impl Services<'_, '_> {
         // A load balancer would drop the working agents too, so no single agent decides this.
         let serves_mail = has_state(AgentState::Attached)
             || agent_counts.keys().all(|state| *state == AgentState::Retired);
-        // After a takeover no other process could take the calls meanwhile.
-        let awaits_logins = has_running_login && self.context.config.active_term.is_none();
-        let ready = is_operational && serves_mail && (was_ready || !awaits_logins);
+        let ready = is_operational && serves_mail && (was_ready || !has_running_login);
         let stall_reason = is_disk_stalled
             .then(|| format!("the disk has completed no sync for {DISK_STALL_THRESHOLD:?}"));
         let wait_reason = match (is_settled, ready) {
