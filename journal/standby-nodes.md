@@ -71,7 +71,7 @@ A node without standbys takes one more branch per input, and two reads of an unc
 
 ## Simulator
 
-After the fixes, 9,000 seeds passed at `095b92b1` before its last rebase, and 1,500 more with files. Each of the four removed rules was found within 100 seeds.
+After the fixes, 10,000 seeds passed at `095b92b1` before its last rebase, and 1,500 more with files. Each of the four removed rules was found within 100 seeds.
 The random runs leave some member's disk intact and never roll back a majority of hubs. `promote`, a lost register and the rollback of all replicas have scripted tests only.
 
 ## Open
