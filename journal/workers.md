@@ -6,6 +6,9 @@ The inbox's poll already took any number of agents. Each `agent.serve` had its o
 `client.serve` has one consumer, and all of a client's tasks share one poll of transcripts. An agent's stream of outcomes closes after 30 to 60 s without a waiter.
 Merging the consumers of `agent.serve` was rejected: each has its own lease, limit and failure, which a program can observe.
 
+With 5,000 agents on a busy host, `benchmark_workers.py` measured at most 0.1% of a core for the idle worker and 0.2% for its node. A first request to one of them took 23 to 27 ms in the four
+clients, and a task with two suspensions 61 to 117 ms.
+
 An agent that has used `request` still keeps a consumer for its replies.
 
 ## Suspension
