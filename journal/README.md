@@ -37,6 +37,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [signed-records](signed-records.md) | Keeping a cosigner from forging attach records |
 | [superseded-mail](superseded-mail.md) | Reporting the mail that a restored sender has lost |
 | [catch-up](catch-up.md) | Finding what a restored hub lost, with a digest per bucket |
+| [replica-machines](replica-machines.md) | Power loss and a destroyed machine, with standbys |
 | [key-leak](key-leak.md) | 2,500 emergency rotations a second while their hub is restored |
 | [restore-path](restore-path.md) | Where the time of a hub's restore went |
 | [catch-up-per-agent](catch-up-per-agent.md) | Serving agents before the whole catch-up ends |
