@@ -74,6 +74,7 @@ pub(super) struct SessionLog {
     pub records: RecordIndex,
     /// By bucket, the XOR of the digests of all summaries.
     fingerprints: [u128; 256],
+    scan_start: Instant,
     next_scan_time: Instant,
     scan_cursor: ScanCursor,
 }
@@ -105,6 +106,7 @@ impl SessionLog {
             heads: HeadIndex::new(),
             records: RecordIndex::default(),
             fingerprints: [0; 256],
+            scan_start: Instant(0),
             next_scan_time: Instant(0),
             scan_cursor: ScanCursor::default(),
         };
@@ -484,10 +486,16 @@ impl SessionLog {
                 |head: &Head| head.claim_count > 0 && head.earliest_expiry <= expired_until;
             let Some((agent, mut head, cursor)) = self.heads.find_head(self.scan_cursor, is_due)
             else {
-                self.next_scan_time = io.now.monotonic + EXPIRY_SCAN_INTERVAL;
-                self.scan_cursor = ScanCursor::default();
-                break;
+                self.scan_start = (self.scan_start + EXPIRY_SCAN_INTERVAL).max(io.now.monotonic);
+                (self.next_scan_time, self.scan_cursor) = (self.scan_start, ScanCursor::default());
+                continue;
             };
+            // Dropping a busy interval's claims at once would delay mail, and flood the memtable.
+            let turn = self.scan_start + EXPIRY_SCAN_INTERVAL * u32::from(agent.0[0]) / 256;
+            if turn > io.now.monotonic {
+                self.next_scan_time = turn;
+                break;
+            }
             if !io.budget.try_charge(LOG_JOB, Cost::of_rows(1)) {
                 break;
             }
