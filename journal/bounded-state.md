@@ -48,11 +48,12 @@ Records last at least 10 minutes, so that build had 40 s in `MIN_RETENTION`, `MI
 The nodes are flat: both growth factors are 1.00. We changed nothing for their memory. The earlier 25 bytes per message were probably bounded caches that were filling, such as 16 MiB of filters.
 By the code, only the runs' lists of partitions grow with the store, at 0.1% of it.
 
-**The hubs failed the scenario's bounds,** with 1.67 for memory and 1.57 for the p99. Their peaks come once a minute. That matches `drop_expired_claims`, which deletes a minute's claims as fast
-as the budget allows, but no profile has confirmed it.
+**The hubs failed the scenario's bounds,** with 1.67 for memory and 1.57 for the p99. Their peaks come once a minute. `drop_expired_claims` deleted a minute's claims as fast as the budget allowed.
+It now gives each agent a turn within the minute. The same run then had no peaks: at most 146 MiB and a p99 of 93 ms, whose growth was 1.00. The hubs' memory **still grew by a factor of 1.27,** against a bound of 1.1.
+The run is too short to tell a cache that fills from a leak.
 
 ## What stands in the way
 
-- The hubs' peaks above.
+- The growth of the hubs' memory above.
 - A page cache that is smaller than the store is untested. Beyond 8 million rows, each new message also reads filters from the file, on the machine's thread.
 - The migration rewrites every record before the node starts. Its time on a day's store is unmeasured.
