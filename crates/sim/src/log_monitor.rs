@@ -9,7 +9,7 @@ use zoweave_protocol::wire::view::{ViewBody, ViewReply, ViewRequest};
 use zoweave_protocol::wire::{SessionFrame, ViewFrame};
 use zoweave_protocol::{AgentId, Frame, HubId, StateVersion, Timestamp, View};
 
-use crate::LogChange;
+use crate::{Host, LogChange};
 
 /// What a hub did, or found, that decides whether a limit of the session log applies.
 #[derive(Debug, Clone)]
@@ -35,6 +35,7 @@ pub enum LogFact {
     /// A dishonest member has hidden the counter that it stores.
     ForgedCounterReceived {
         home: HubId,
+        forger: usize,
     },
     /// The hub announced that the view has started.
     ViewInstalled {
@@ -109,7 +110,12 @@ impl LogMonitor {
         }
     }
 
-    pub fn inspect_received_frame(&mut self, hub: usize, frame: &Frame) -> Option<LogFact> {
+    pub fn inspect_received_frame(
+        &mut self,
+        hub: usize,
+        frame: &Frame,
+        find_sender: impl FnOnce() -> Option<Host>,
+    ) -> Option<LogFact> {
         match *frame {
             Frame::Session(SessionFrame::Report { ref reports, .. }) => {
                 return Some(LogFact::ReportsReceived(reports.clone()));
@@ -119,9 +125,9 @@ impl LogMonitor {
                     self.received_counters.insert((hub, home, request_id), counter.value);
                 }
                 ViewBody::Reply(ViewReply::State(state)) => {
-                    let counter = state.votes.rollback_counter?;
-                    return (counter.value == u64::MAX)
-                        .then_some(LogFact::ForgedCounterReceived { home });
+                    state.votes.rollback_counter.filter(|counter| counter.value == u64::MAX)?;
+                    let Host::Hub(forger) = find_sender()? else { return None };
+                    return Some(LogFact::ForgedCounterReceived { home, forger });
                 }
                 _ => {}
             },

@@ -147,7 +147,8 @@ impl World {
     }
 
     pub fn record_received_frame(&mut self, hub: usize, link: LinkId, frame: &Frame) {
-        if let Some(fact) = self.monitor.log.inspect_received_frame(hub, frame) {
+        let find_sender = || Some(self.network.get_path(Host::Hub(hub), link)?.receiver);
+        if let Some(fact) = self.monitor.log.inspect_received_frame(hub, frame, find_sender) {
             self.record_observation(Observation::Log { hub, fact });
         }
         if let Some(fact) =

@@ -9,6 +9,8 @@ use crate::LogFact;
 
 #[derive(Default)]
 pub(super) struct LogModel {
+    /// By the hub's index.
+    hub_ids: Vec<HubId>,
     groups: BTreeMap<HubId, GroupLog>,
     hubs: BTreeMap<HubId, HubDisk>,
     /// Each agent's latest confirmation in each group.
@@ -140,7 +142,8 @@ impl HubDisk {
 
 impl LogModel {
     pub fn new(federation: &Federation) -> Self {
-        let mut model = Self::default();
+        let hub_ids = federation.hubs().iter().map(|hub| hub.id).collect();
+        let mut model = Self { hub_ids, ..Self::default() };
         model.apply_federation(federation);
         model
     }
@@ -214,7 +217,7 @@ impl LogModel {
                     self.hubs.entry(home).or_default().stored_counters.entry(hub).or_default();
                 *stored = counter.max(*stored);
             }
-            LogFact::ForgedCounterReceived { home } => {
+            LogFact::ForgedCounterReceived { home, forger } => {
                 let disk = self.hubs.entry(home).or_default();
                 if hub == home
                     && disk.undetected_restore.is_some()
@@ -227,8 +230,11 @@ impl LogModel {
                     disk.update_hidden_restores(own_group);
                     disk.stored_counters = counters;
                     // A member that hides its state counts as rolled back.
-                    let rollback =
-                        Rollback { hub: peer, indexes: index..index + 1, backup_index: usize::MAX };
+                    let rollback = Rollback {
+                        hub: self.hub_ids[forger],
+                        indexes: index..index + 1,
+                        backup_index: usize::MAX,
+                    };
                     self.groups.entry(home).or_default().rollbacks.push(rollback);
                 }
             }
@@ -303,6 +309,12 @@ impl LogModel {
         let (log, stored) =
             (self.groups.get(&home)?, self.stored_entries.get(&(agent, home)).copied());
         let since = stored.map_or(0, |stored| stored.index);
+        // A primary that keeps running and answering carries its log over any restore of the others.
+        let proposal_index = stored.map_or(0, |stored| log.proposals[&stored.view]);
+        let mut views = log.proposals.iter().filter(|(_, index)| **index >= proposal_index);
+        if stored.is_some() && !views.any(|(view, _)| self.has_outage(view.primary, since)) {
+            return None;
+        }
         let is_unreachable_former_member = |hub| self.is_unreachable_former_member(log, hub, since);
         if log.has_majority_rollback(stored, |_| true, |_| false) {
             return Some(EntryLossCause::Restore);
@@ -344,25 +356,32 @@ impl LogModel {
         stored.is_some_and(|stored| self.groups[&home].lost_views.contains(&stored.view))
     }
 
-    /// Returns whether a majority of the group was ever rolled back and not yet trusted again. A former
-    /// member counts if it was unreachable after `index`.
-    pub fn find_majority_rollback(&self, home: HubId, index: usize) -> Option<EntryLossCause> {
+    /// Returns whether a majority of the group was rolled back and not yet trusted again at a moment after
+    /// `since`. A former member counts if it was unreachable after `index`.
+    pub fn find_majority_rollback(
+        &self,
+        home: HubId,
+        since: usize,
+        index: usize,
+    ) -> Option<EntryLossCause> {
         let log = &self.groups[&home];
-        if log.has_majority_rollback(None, |_| true, |_| false) {
+        let is_recent = |rollback: &Rollback| rollback.indexes.end > since;
+        if log.has_majority_rollback(None, is_recent, |_| false) {
             return Some(EntryLossCause::Restore);
         }
-        log.has_majority_rollback(
-            None,
-            |_| true,
-            |hub| self.is_unreachable_former_member(log, hub, index),
-        )
+        log.has_majority_rollback(None, is_recent, |hub| {
+            self.is_unreachable_former_member(log, hub, index)
+        })
         .then_some(EntryLossCause::UnreachableFormerMember)
     }
 
     fn is_unreachable_former_member(&self, log: &GroupLog, hub: HubId, since: usize) -> bool {
-        log.versions.last().is_some_and(|group| !group.contains(hub))
-            && (self.hubs.get(&hub).is_some_and(|disk| disk.outage_index > since)
-                || self.outages.iter().any(|hubs| hubs.contains(&hub)))
+        log.versions.last().is_some_and(|group| !group.contains(hub)) && self.has_outage(hub, since)
+    }
+
+    fn has_outage(&self, hub: HubId, since: usize) -> bool {
+        self.hubs.get(&hub).is_some_and(|disk| disk.outage_index > since)
+            || self.outages.iter().any(|hubs| hubs.contains(&hub))
     }
 
     /// Whether the members that are rolled back and not yet trusted again stay a minority with `hub`.

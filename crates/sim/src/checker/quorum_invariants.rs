@@ -21,7 +21,7 @@ pub(super) struct QuorumInvariants {
     groups: BTreeMap<HubId, GroupHistory>,
     /// The claims of each report.
     reports: BTreeMap<(AgentId, StateVersion), Vec<LoggedClaim>>,
-    claim_expiries: BTreeMap<Item, Timestamp>,
+    claim_expiries: BTreeMap<Item, (AgentId, Timestamp)>,
     /// The history index at which a hub last received each item from a node.
     report_indexes: BTreeMap<Item, usize>,
 }
@@ -60,8 +60,19 @@ struct ViewHistory {
     is_started: bool,
     /// Of every clean log with this tag.
     items: BTreeSet<Item>,
-    /// Each with the history index of its confirmation.
-    confirmed_versions: Vec<((AgentId, StateVersion), usize)>,
+    confirmed_versions: Vec<ConfirmedVersion>,
+}
+
+/// With the history index of its confirmation.
+type ConfirmedVersion = ((AgentId, StateVersion), usize);
+
+impl GroupHistory {
+    /// Returns the history index of the first log of any view from `number` on. After a rollback of a
+    /// majority, a lower number can follow a higher one.
+    fn find_first_index(&self, number: u64) -> usize {
+        let logs = self.views.range(number..).filter_map(|(_, view)| view.initial_log.as_ref());
+        logs.map(|(_, index)| *index).min().unwrap_or(0)
+    }
 }
 
 impl Check<'_> for QuorumInvariants {
@@ -108,7 +119,7 @@ impl QuorumInvariants {
                     let expiries = entry
                         .claims
                         .iter()
-                        .map(|claim| (Item::Claim(claim.digest), claim.expires_at));
+                        .map(|claim| (Item::Claim(claim.digest), (agent, claim.expires_at)));
                     self.claim_expiries.extend(expiries);
                     let claims = entry.claims.iter().map(|claim| Item::Claim(claim.digest));
                     let items = claims.chain([Item::Version(agent, entry.version)]);
@@ -134,7 +145,7 @@ impl QuorumInvariants {
                 group.views.entry(number).or_default().confirmed_versions.extend(versions);
                 for (&later, view) in self.groups[&home].views.range(number + 1..) {
                     let Some((log, _)) = &view.initial_log else { continue };
-                    self.check_coverage(model, home, (later, log), versions)?;
+                    self.check_coverage(model, home, (later, log), (number, versions))?;
                 }
             }
             LogFact::LogStored { ref change, .. } => self.check_change(model, hub, change, now)?,
@@ -173,8 +184,8 @@ impl QuorumInvariants {
         view.initial_log = Some((log.clone(), model.index));
         let group = &self.groups[&home];
         let log = &group.logs[&hub_id];
-        for (_, earlier) in group.views.range(..tag) {
-            self.check_coverage(model, home, (tag, log), &earlier.confirmed_versions)?;
+        for (&number, earlier) in group.views.range(..tag) {
+            self.check_coverage(model, home, (tag, log), (number, &earlier.confirmed_versions))?;
         }
         self.check_abandoned_items(model, home, (tag, log), now)
     }
@@ -185,7 +196,7 @@ impl QuorumInvariants {
         model: &Model,
         home: HubId,
         (number, log): (u64, &Log),
-        confirmed_versions: &[((AgentId, StateVersion), usize)],
+        (earlier_number, confirmed_versions): (u64, &[ConfirmedVersion]),
     ) -> Result<(), String> {
         for (key @ (agent, version), index) in confirmed_versions {
             let is_covered = log.entries.get(agent).is_some_and(|(head, digests)| {
@@ -195,8 +206,9 @@ impl QuorumInvariants {
                         digests.contains(&claim.digest) || claim.expires_at <= head.horizon
                     })
             });
+            let find_since = || self.groups[&home].find_first_index(earlier_number);
             ensure!(
-                is_covered || is_beyond_limit(model, home, *index),
+                is_covered || is_beyond_limit(model, home, find_since(), *index),
                 "view {number} lacks the confirmed report {version:?} of {agent}"
             );
         }
@@ -220,18 +232,21 @@ impl QuorumInvariants {
             return Ok(());
         };
         // A member can still have an expired claim that the others have dropped.
-        let horizon = last_log.entries.values().map(|(head, _)| head.horizon).max();
         let is_dropped = |item: &Item| {
-            self.claim_expiries
-                .get(item)
-                .is_some_and(|&expiry| Some(expiry) <= horizon.min(Some(now)))
+            self.claim_expiries.get(item).is_some_and(|&(agent, expiry)| {
+                let horizon = last_log.entries.get(&agent).map(|(head, _)| head.horizon);
+                Some(expiry) <= horizon.min(Some(now))
+            })
         };
         for item in log.list_items().filter(|item| !last.items.contains(item) && !is_dropped(item))
         {
+            let origin = views.range(..last_number).find(|(_, view)| view.items.contains(&item));
             ensure!(
                 self.report_indexes.get(&item) > Some(start_index)
-                    || !views.range(..last_number).any(|(_, view)| view.items.contains(&item))
-                    || is_beyond_limit(model, home, *start_index),
+                    || origin.is_none_or(|(&origin, _)| {
+                        let since = self.groups[&home].find_first_index(origin);
+                        is_beyond_limit(model, home, since, *start_index)
+                    }),
                 "view {number} has {item:?}, which view {last_number} started without"
             );
         }
@@ -272,9 +287,9 @@ impl Log {
     }
 }
 
-/// Whether the invariants do not apply to what the group stored at `index`.
-fn is_beyond_limit(model: &Model, home: HubId, index: usize) -> bool {
-    model.log.find_majority_rollback(home, index).is_some_and(|cause| {
+/// Whether the invariants do not apply to what the group stored at `index`, in views from `since` on.
+fn is_beyond_limit(model: &Model, home: HubId, since: usize, index: usize) -> bool {
+    model.log.find_majority_rollback(home, since, index).is_some_and(|cause| {
         cause == EntryLossCause::Restore
             || model.apply_exemption(Exemption::EntryAtUnreachableFormerMember, true)
     })

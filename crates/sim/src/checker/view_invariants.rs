@@ -187,14 +187,19 @@ impl ViewInvariants {
     /// At some moment a majority had the promise. A restored voter counts until it has caught up without it.
     fn check_votes(&self, model: &Model, home: HubId, view: View) -> Result<(), String> {
         let votes = self.votes.get(&(home, view.number)).map_or(&[][..], Vec::as_slice);
-        let member_count =
-            model.get_group(home, view.group_version).map_or(0, |group| group.members().count());
+        let group = model.get_group(home, view.group_version);
+        let member_count = group.map_or(0, |group| group.members().count());
         let count_voters = |index| {
             let has_view = |vote: &&Vote| {
                 let lost_index = vote.misses.iter().flatten().nth((member_count - 1) / 2);
                 vote.index <= index && lost_index.is_none_or(|lost| index < *lost)
             };
-            votes.iter().filter(has_view).count()
+            // A former member's promise, or a repeated one, adds no voter.
+            let voters = votes.iter().filter(has_view).map(|vote| model.get_hub_id(vote.voter));
+            let is_voter = |&hub: &HubId| {
+                hub != view.primary && group.is_some_and(|group| group.contains(hub))
+            };
+            BTreeSet::from_iter(voters.filter(is_voter)).len()
         };
         let voter_counts = votes.iter().map(|vote| count_voters(vote.index));
         let voter_count = 1 + voter_counts.max().unwrap_or(0);

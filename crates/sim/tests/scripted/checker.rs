@@ -8,7 +8,7 @@ use zoweave_sim::checker::{Violation, check_history};
 use zoweave_sim::history::Record;
 use zoweave_sim::{Backup, Host, MessageRequest, Observation, Options, Simulation};
 
-fn check_observations(
+pub fn check_observations(
     simulation: &Simulation,
     observations: Vec<Observation>,
 ) -> Result<(), Violation> {

@@ -16,6 +16,7 @@ mod inspection;
 mod keys;
 mod limits;
 mod links;
+mod log_checker;
 mod message_cost;
 mod messaging;
 mod placement;
