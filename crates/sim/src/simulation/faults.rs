@@ -1,5 +1,6 @@
 //! Faults of processes, disks, clocks, links and applications.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +16,8 @@ use crate::application::{Call, Consumer};
 use crate::network::FilterKey;
 use crate::process::Control;
 use crate::{
-    Backup, ConsumerMode, Disk, FrameAction, FreeSpace, Host, Observation, PathFault, StopKind,
+    Backup, ConsumerMode, Disk, FrameAction, FreeSpace, Host, LogFact, Observation, PathFault,
+    StopKind,
 };
 
 impl Simulation {
@@ -275,13 +277,26 @@ impl Simulation {
         self.world.network.set_filter(FilterKey::ViewRequests, None, self.world.now);
     }
 
-    /// From now on, nodes join only their home hubs, and no other member gets a pre-vote.
+    /// From now on, nodes join only their home hubs, and no other member gets a pre-vote unless it has
+    /// proposed the group's latest view. That member may need one more view before it can hand over.
     pub fn prevent_failover(&mut self) {
         let hub_ids = Vec::from_iter((0..self.hub_count()).map(|hub| self.hub_id(hub)));
+        let primaries =
+            BTreeMap::from_iter(self.history().observations().filter_map(|observation| {
+                match *observation {
+                    Observation::Log { fact: LogFact::ViewProposed { home, view }, .. } => {
+                        Some((home, view.primary))
+                    }
+                    _ => None,
+                }
+            }));
+        let may_propose = move |hub, home| hub == home || primaries.get(&home) == Some(&hub);
         let filter = move |sender, _, frame: &mut Frame| match frame {
             Frame::View(ViewFrame {
                 home, body: ViewBody::Request(ViewRequest::PreVote), ..
-            }) if matches!(sender, Host::Hub(hub) if hub_ids[hub] != *home) => FrameAction::Drop,
+            }) if matches!(sender, Host::Hub(hub) if !may_propose(hub_ids[hub], *home)) => {
+                FrameAction::Drop
+            }
             Frame::Session(SessionFrame::JoinWithTicket { .. }) => FrameAction::Drop,
             _ => FrameAction::Deliver,
         };
