@@ -15,6 +15,8 @@ use zoweave_sim::{
     Agent, Backup, ConsumerMode, FrameAction, Host, MessageRequest, Options, Simulation, StopKind,
 };
 
+use crate::session_log::wait_for_fence;
+
 /// The node of the recipient, which all faults concern.
 const NODE: Host = Host::Node(1);
 const SENDER_NODE: Host = Host::Node(0);
@@ -86,15 +88,20 @@ impl Script {
     }
 }
 
+fn start_script() -> Script {
+    let options = Options { hub_count: 4, node_hubs: vec![0, 1], ..Options::default() };
+    let mut simulation = Simulation::start(options);
+    let sender = simulation.create_agent(0, "sender");
+    let recipient = simulation.create_agent(1, "recipient");
+    let mut script = Script { simulation, sender, recipient };
+    script.send_message();
+    script
+}
+
 #[track_caller]
 fn assert_counterexample(rule: Rule, run_script: fn(&mut Script)) {
     assert_rule_is_needed(rule, || {
-        let options = Options { hub_count: 4, node_hubs: vec![0, 1], ..Options::default() };
-        let mut simulation = Simulation::start(options);
-        let sender = simulation.create_agent(0, "sender");
-        let recipient = simulation.create_agent(1, "recipient");
-        let mut script = Script { simulation, sender, recipient };
-        script.send_message();
+        let mut script = start_script();
         run_script(&mut script);
         script.simulation.check_promises().inspect_err(|violation| println!("{violation}")).is_ok()
     });
@@ -374,4 +381,16 @@ fn lose_session_log(script: &mut Script) {
 #[test]
 fn loss_of_the_session_log_alone_causes_no_recovery() {
     assert_counterexample(Rule::SameProcessAttaches, lose_session_log);
+}
+
+#[test]
+fn node_crash_just_after_an_attach_causes_no_recovery() {
+    let mut script = start_script();
+    script.restart_host(NODE, StopKind::Kill);
+    script.simulation.hosts().for_each(|host| script.simulation.stop_host(host, StopKind::Kill));
+    script.simulation.restore_disk(Host::Hub(1), &Backup::default());
+    script.simulation.start_stopped_hosts();
+    script.send_message();
+    assert_eq!(wait_for_fence(&mut script.simulation, &script.recipient), 0);
+    script.simulation.check_promises().unwrap();
 }

@@ -174,6 +174,25 @@ fn later_messages_of_the_same_stream_pass_a_file() {
 }
 
 #[test]
+fn no_message_passes_a_file_that_has_arrived() {
+    let FileTransfer { mut simulation, alice, bob, message, .. } = FileTransfer::start(None);
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    simulation.run_for(Duration::from_secs(1));
+    let waiting = simulation.send_message(&alice, &bob, "sent during the transfer");
+    simulation.run_for(Duration::from_secs(10));
+    assert!(list_files(&mut simulation, 1)[0].is_complete);
+    let later = simulation.send_message(&alice, &bob, "sent after the arrival");
+    simulation.run_for(SETTLE_TIME);
+
+    simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+
+    [message, waiting, later].into_iter().for_each(|each| simulation.assert_delivered(each));
+    let messages = simulation.history().list_handled_messages(1);
+    let texts: Vec<_> = messages.iter().map(|message| message.payload.as_text()).collect();
+    assert_eq!(texts.last(), Some(&Some("sent after the arrival")), "{texts:?}");
+}
+
+#[test]
 fn small_file_keeps_its_position_and_needs_no_sender() {
     let (mut simulation, alice, bob) = start_pair();
     simulation.stop_host(BOB_NODE, StopKind::Graceful);
