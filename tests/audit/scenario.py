@@ -110,6 +110,7 @@ REPLICA_OUTAGES: list[Fault] = [
     replicas.isolate_replicas,
     replicas.empty_replicas,
     replicas.roll_back_replicas,
+    replicas.restart_replicas_without_data,
     replicas.separate_replicas,
     replicas.disable_replica_and_hub,
     replicas.interrupt_takeovers,

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from audit.faults.context import Context
 from audit.faults.failover import OUTAGE_MODES, PARTITION_MODES, disable_hub
+from audit.harness.process import Backup
 from audit.harness.replicas import Replica, ReplicatedNode
 from audit.harness.waiting import repeat_until
 from audit.history import JsonObject
@@ -39,6 +40,21 @@ async def empty_replicas(context: Context) -> None:
 
 async def roll_back_replicas(context: Context) -> None:
     await _disable_each_role(context, context.random.choice(("restore", "roll_back")))
+
+
+async def restart_replicas_without_data(context: Context) -> None:
+    """Return an emptied or restored replica at once, so that it competes with the takeover."""
+    node, random = _choose_node(context), context.random
+    for is_active in (True, False):
+        backup = await node.create_backup() if random.random() < 0.5 else None
+        async with _preserve_rules(context, node):
+            await context.load.exchange_messages()
+            async for _ in repeat_until(f"a replica of {node.name} returns without its data"):
+                await node.wait_until_synchronized()
+                replica = node.active if is_active else random.choice(node.standbys)
+                if await _try_restart_without_data(node, replica, backup):
+                    break
+            await context.load.exchange_messages()
 
 
 async def separate_replicas(context: Context) -> None:
@@ -168,6 +184,31 @@ async def _wait_for_exclusion(node: ReplicatedNode, replica: Replica) -> bool:
             if status["role"] == "active" and replica not in members:
                 return True
     raise AssertionError("repeat_until raises at its timeout")
+
+
+async def _try_restart_without_data(
+    node: ReplicatedNode, replica: Replica, backup: Backup | None
+) -> bool:
+    """Return False, with the data intact, if a slow host had left `replica` the only member."""
+    data_directory, intact_directory = replica.directory / "data", replica.directory / "intact"
+    node.add_record("replica_outage", mode="restore" if backup else "empty", replica=replica.name)
+    await replica.stop()
+    data_directory.rename(intact_directory)
+    if backup:
+        await replica.restore_backup(backup)
+    await replica.start()
+    async for _ in repeat_until(f"{replica.name} has rejoined"):
+        if (await replica.read_status()).get("role") in ("standby", "active"):
+            shutil.rmtree(intact_directory)
+            return True
+        statuses = [await each.read_status() for each in node.replicas if each is not replica]
+        if any(_list_members(node, status) == [replica] for status in filter(None, statuses)):
+            break
+    await replica.stop()
+    shutil.rmtree(data_directory)
+    intact_directory.rename(data_directory)
+    await replica.start()
+    return False
 
 
 def _list_members(node: ReplicatedNode, status: JsonObject) -> list[Replica]:
