@@ -61,13 +61,24 @@ def _is_explained(observations: Observations, alert: Record) -> bool:
         case "failover":
             return _follows_hub_outage(observations, alert)
         case "takeover":
-            return any(term.process == alert.process for term in observations["term"])
+            return _has_own_term(observations, alert)
         case _:
             return False
 
 
 def _is_hub(record: Record) -> bool:
     return record.process.startswith("hub-")
+
+
+def _has_own_term(observations: Observations, alert: Record) -> bool:
+    """A slow host can cause a takeover at any time, but each starts a term, and none the first."""
+    raise_times = {
+        other["raised_at"]
+        for other in observations["alert"]
+        if (other.process, other["kind"]) == (alert.process, "takeover")
+    }
+    terms = [term["term"] for term in observations["term"] if term.process == alert.process]
+    return len(raise_times) < max(terms, default=0)
 
 
 def _follows_restore(observations: Observations, alert: Record) -> bool:
