@@ -11,7 +11,12 @@ The quorum log, placement by area and popular agents each changed a line of the 
 | A downtime counts from the backup after a restore. | 0.3 behaves the same, and did not say so. |
 | A popular agent's entry can be 5 s stale ([57.2](bugs/57.2-first-message-sealed-for-revoked-key.md)). | Within P2's bound, and the same exposure as a pin's, but new for a first contact. |
 | A majority's rollback by less than a second goes unnoticed. | Within the stated limit of bug 4.9, but 0.3 noticed more such cases. A counter per batch was half of its CPU time. |
-| Four restored cosigners and a restarted primary fail waiting mail ([57.3](bugs/57.3-cosigners-restore-fails-crashed-nodes-mail.md)). | Worse than 0.3 in this history, and better in another; see below. |
+| A restored majority fails waiting mail although the backup's disk is intact ([57.3](bugs/57.3-cosigners-restore-fails-crashed-nodes-mail.md)). The primary is among them, or restarts. | Worse than 0.3 in these histories, and better in another; see below. |
+| A handler runs twice if the node and the primary are rolled back in place, and three other holders are restored ([70.1](bugs/70.1-partly-marked-rollback-runs-twice.md)). | Worse than 0.3, and outside its stated limits. It is the price of keeping the log through any minority's restore. |
+| A detach stores no final version. | A majority's restore then fails a stopped node's mail as it does a crashed one's, within 57.3. |
+| Later messages overtake a fetched file. | Only for a payload form that 0.3 did not have. |
+| A task's whole transcript stays on the node's disk and in its backups until after the deadline. | Less privacy. 0.3 kept only the result that long. |
+| Every hub learns which agents three or more hubs have looked up. | Less privacy, and new. |
 
 ## Why 57.3 stays
 
@@ -21,7 +26,7 @@ Take a group of six, whose primary P and backup B are intact.
 - **History 2.** P and B are cut off. The other four form a view, confirm a claim, and a handler runs. Then those four are restored, P crashes, and the node is rolled back in place to the version that P and B have.
 
 B hears nothing from the others in both, and every disk ends with the same bytes. The first history should process the waiting message, and the second must not. So a group that continues
-without any two members either fails that message in both, or runs its handler twice in the second. By our reading of its code, 0.3 chose the latter without saying so; we did not run history 2 on it.
+without any two members either fails that message in both, or runs its handler twice in the second. 0.3 chose the latter without saying so: on its processes, history 2 runs the handler twice.
 The quorum log fails the message, with a reason. In exchange, the restore of the primary or the backup while the other restarts no longer fails anything.
 
 | Rejected option | Why |

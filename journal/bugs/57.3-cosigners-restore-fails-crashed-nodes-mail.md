@@ -10,6 +10,7 @@ An independent model that compared the simulator's exemptions with those of 0.3.
 
 A node and its primary crashed with intact disks, and the backup kept running. The other four cosigners were restored with `hub restore`.
 The agent recovered, and a message that no consumer had claimed failed as `outcome_unknown`. Release 0.3 delivers it.
+The same holds if the primary and three cosigners other than the backup are restored.
 
 ## Cause
 
@@ -29,4 +30,4 @@ None.
 
 ## Remaining
 
-If a majority of a group is restored while its primary restarts, a crashed node recovers and its waiting mail fails, even if the primary's and the backup's disks are intact.
+If a majority of a group is restored while its primary restarts or is among them, a crashed node recovers and its waiting mail fails, even if the backup's disk is intact.

@@ -21,6 +21,8 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [42.4](42.4-shared-clock-correction-expires-request.md) The correction of a host's slow clock expires a live request
 - [55.1](55.1-joined-group-counts-as-restored.md) A new group counts as restored if its cosigners ever were
 - [57.3](57.3-cosigners-restore-fails-crashed-nodes-mail.md) The restore of four cosigners fails the waiting mail of a node that only crashed
+- [70.1](70.1-partly-marked-rollback-runs-twice.md) A majority that is partly restored and partly rolled back in place hides a node's rollback
+- [70.2](70.2-withheld-claim-blocks-reused-key.md) A stored claim under a revoked key blocks the next message with its id
 
 ## Partly fixed
 

@@ -228,6 +228,46 @@ fn rollback_of_the_home_hub_and_three_idle_followers_is_detected() {
 }
 
 #[test]
+#[should_panic(expected = "bug 70.1: ")]
+fn rollback_of_the_home_hub_and_restore_of_three_followers_is_detected() {
+    let (mut simulation, alice, bob) = start_pair(6);
+    let message = store_message(&mut simulation, &alice, &bob);
+    let backup_hub = find_backup(&mut simulation);
+    let stopped_hubs = &list_other_hubs(&[HOME, backup_hub, Host::Hub(0)])[..2];
+    let followers = list_other_hubs(&[&[HOME], stopped_hubs].concat());
+    let mut backups = take_backups(&mut simulation, &followers);
+    backups.iter_mut().for_each(|(_, backup)| *backup = backup.with_restore_mark());
+    backups.extend(take_backups(&mut simulation, &[HOME, NODE]));
+    stopped_hubs.iter().for_each(|&hub| simulation.stop_host(hub, StopKind::Kill));
+    process_message(&mut simulation, message);
+    simulation.hosts().for_each(|host| simulation.stop_host(host, StopKind::Kill));
+    assert!(
+        is_restore_detected(simulation, backups, &bob, message),
+        "bug 70.1: the handler ran twice"
+    );
+}
+
+#[test]
+fn restore_of_four_cosigners_loses_no_entry_while_the_primary_runs() {
+    for is_primary_cut_off in [false, true] {
+        let (mut simulation, _, bob) = start_pair(6);
+        let backup_hub = find_backup(&mut simulation);
+        let backups = take_backups(&mut simulation, &list_other_hubs(&[HOME, backup_hub]));
+        simulation.stop_host(NODE, StopKind::Kill);
+        if is_primary_cut_off {
+            simulation.partition_hosts(&[HOME], &list_other_hubs(&[HOME]));
+        }
+        for (hub, backup) in &backups {
+            simulation.restore_disk(*hub, &backup.with_restore_mark());
+        }
+        simulation.start_stopped_hosts();
+        simulation.run_for(SETTLE_TIME * 20);
+        simulation.heal_partitions();
+        assert_eq!(wait_for_fence(&mut simulation, &bob), 0, "{is_primary_cut_off}");
+    }
+}
+
+#[test]
 fn counter_that_only_a_restored_minority_stored_empties_no_log() {
     let (mut simulation, alice, bob) = start_pair(4);
     let holders = [Host::Hub(0), HOME];

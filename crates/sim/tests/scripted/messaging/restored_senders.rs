@@ -3,6 +3,7 @@
 use zoweave_client::types::{AgentState, EventData, QueueInfo, RotateRequest, Settlement};
 use zoweave_protocol::content::MessageBody;
 use zoweave_protocol::mutation::{Rule, assert_rule_is_needed};
+use zoweave_protocol::wire::SessionFrame;
 use zoweave_runtime::{Table, TableId};
 use zoweave_sim::{Backup, ConsumerMode, StopKind};
 
@@ -355,4 +356,35 @@ fn full_disk_leaves_the_copy_at_the_hub() {
     simulation.set_disk_full(BOB_NODE, false);
     simulation.run_for(REPORT_TIME);
     assert_eq!(list_unverified_payloads(&mut simulation), ["0", "1"]);
+}
+
+#[test]
+#[should_panic(expected = "bug 70.2: ")]
+fn expired_claim_under_a_revoked_key_delays_no_later_message_with_its_id() {
+    let (mut simulation, alice, bob) = start_pair();
+    let send_with_key = |simulation: &mut Simulation, payload: &str, ttl_ms| {
+        let idempotency_key = Some("key".to_owned());
+        let request = SendRequest {
+            idempotency_key,
+            ttl_ms,
+            ..SendRequest::new(bob.address.clone(), payload)
+        };
+        simulation.send_request(&alice, MessageRequest::Send(request))
+    };
+    let backup = simulation.take_backup(ALICE_NODE);
+    simulation.filter_frames(FrameAction::Drop, |sender, _, frame| {
+        sender == BOB_NODE && matches!(frame, Frame::Session(SessionFrame::Report { .. }))
+    });
+    send_with_key(&mut simulation, "claimed", Some(2000));
+    simulation.run_for(SETTLE_TIME / 5);
+    simulation.stop_host(BOB_NODE, StopKind::Kill);
+    simulation.clear_frame_filter();
+    restore_node(&mut simulation, &alice, &backup);
+    simulation.run_for(REPORT_TIME);
+    simulation.start_host(BOB_NODE);
+
+    let message = send_with_key(&mut simulation, "later", None);
+    simulation.run_for(4 * REPORT_TIME);
+
+    assert!(simulation.get_result(message).is_some(), "bug 70.2: the later message is pending");
 }
