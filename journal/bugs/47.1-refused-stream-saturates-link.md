@@ -30,7 +30,7 @@ The request waits until the hub has answered every copy of the previous grant, o
 ## Tests
 
 `refused_stream_does_not_saturate_a_slow_link` in `crates/sim/tests/scripted/messaging/resource_properties.rs`.
-`stuck_stream_of_tiny_messages_delays_no_other` in the same file has seed 127, which passes since [congestion windows](../overload.md).
+`stuck_stream_of_tiny_messages_delays_no_other` in the same file has seed 127, and is expected to fail.
 
 ## Cost
 
@@ -40,5 +40,5 @@ Each doubling of a grant takes two round trips instead of one. Each answer to a 
 
 With slow links and disks of a few MiB, a stuck stream can delay another by seconds, or drain at a few messages a minute.
 
-Of the 196 seeds, two had a delay, of 12 s and 0.4 s, and one drained that slowly. All pass since congestion windows, but their causes are unknown, so
-the changed timing may only hide them. One other seed drained that slowly just before this fix, and none at 8e19ad32.
+Of the 196 seeds, two had a delay, of 12 s and 0.4 s, and one drained that slowly. Their causes are unknown. [Congestion windows](../overload.md) only hid them:
+seed 127 failed again within the hour, with a delay of 2.8 s. One other seed drained that slowly just before this fix, and none at 8e19ad32.

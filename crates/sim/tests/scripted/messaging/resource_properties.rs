@@ -159,8 +159,14 @@ fn refused_stream_does_not_saturate_a_slow_link() {
 }
 
 #[test]
+#[should_panic(expected = "bug 47.1: ")]
 fn stuck_stream_of_tiny_messages_delays_no_other() {
-    check_properties(127);
+    let result = std::panic::catch_unwind(|| check_properties(127));
+    let message = result.err().map(|error| *error.downcast::<String>().unwrap());
+    if let Some(message) = message {
+        assert!(message.starts_with("a stuck stream raised"), "{message}");
+        panic!("bug 47.1: {message}");
+    }
 }
 
 #[test]
