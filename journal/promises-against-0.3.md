@@ -13,7 +13,7 @@ The quorum log, placement by area and popular agents each changed a line of the 
 | A majority's rollback by less than a second goes unnoticed. | Within the stated limit of bug 4.9, but 0.3 noticed more such cases. A counter per batch was half of its CPU time. |
 | A restored majority fails waiting mail although the backup's disk is intact ([57.3](bugs/57.3-cosigners-restore-fails-crashed-nodes-mail.md)). The primary is among them, or restarts. | Worse than 0.3 in these histories, and better in another; see below. |
 | A handler runs twice if the node and the primary are rolled back in place, and three other holders are restored ([70.1](bugs/70.1-partly-marked-rollback-runs-twice.md)). | Worse than 0.3, and outside its stated limits. It is the price of keeping the log through any minority's restore. |
-| A detach stores no final version. | A majority's restore then fails a stopped node's mail as it does a crashed one's, within 57.3. |
+| A detach stores no final version. | If a majority loses its logs, a stopped node now recovers even where its attachment survives. That is within 57.3. |
 | Later messages overtake a fetched file. | Only for a payload form that 0.3 did not have. |
 | A task's whole transcript stays on the node's disk and in its backups until after the deadline. | Less privacy. 0.3 kept only the result that long. |
 | Every hub learns which agents three or more hubs have looked up. | Less privacy, and new. |

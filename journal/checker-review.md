@@ -1,0 +1,68 @@
+# Whether the changed checkers are as strict as in 0.3
+
+A model that wrote none of these changes read each one to an existing checker, monitor, scenario or audit file since `8e19ad32`, and the tests that were deleted or
+changed since `15b4d6bd`. It asked which history the old version rejected and the new one accepts, and whether the guarantees of 0.3 allow it.
+Each tightened rule of the simulator has a test in `crates/sim/tests/scripted/log_checker.rs`, which failed before.
+
+## The simulator's checker and monitors
+
+| Change | Newly accepted | Verdict |
+|---|---|---|
+| `1b40285d`: a member that hides its counter counts as rolled back | A wrong log after one restore fewer than a majority, with a dishonest member | Allowed: views assume honest voters. But it counted the member with the highest counter, so a restored forger counted twice. **Tightened** to the forger. |
+| `1b40285d`: an expired claim may return | An abandoned claim returns, if any agent's horizon covers it | **Tightened** to its own entry's horizon. |
+| `bcc6ebce`: the log's invariants, new | Anything after one rollback of a majority, for the rest of the run | **Tightened** to the rollbacks that lasted until the views concerned. |
+| `a2410937`: a restored majority explains a missing entry | Four restored cosigners, although the primary kept running | Neither release allows it. **Tightened**: a primary must have had an outage. The rest is [57.3](bugs/57.3-cosigners-restore-fails-crashed-nodes-mail.md). |
+| `a2410937`: a hidden rollback needs the primary and any majority, not the backup | A second handler run, although the backup knew of its restore | **Not allowed by 0.3, and the product does it**: [70.1](bugs/70.1-partly-marked-rollback-runs-twice.md). The exemption stays, since no fix keeps the promise about three restored hubs. |
+| `a2410937`: promises and stored logs replace acceptances; a claim needs a majority's disks | Nothing | Stricter. As in 0.3, a repeated vote or a former member's counted. **Tightened.** |
+| `1c3d13b9`: a suspected quorum in a later version of a group | The alert of a group restore, if most of the new group has not caught up since its restores | Allowed: those members were restored at the same time. |
+| `ed3ac48e`: later messages overtake a fetched file | Any overtaking of a plain file of over 256 KiB | 0.3 has no such payload, and the guarantees state the exception. A file overtakes nothing, and other payloads keep their order. The history lacks the file's arrival, so `no_message_passes_a_file_that_has_arrived` now checks that bound. |
+| `9122770c`: a resume counts as a login and an attach | Nothing | The checks now cover resumes. The attached key comes from the login, and notices are checked separately. |
+| `4a1e8cad`: the alert `takeover` | That alert after any second start | A new kind. The checker sees each term as a start. |
+| `edd842c9`, `ec8c4fc0`, `85f0204b`, `52086196`, `817c58da`, `fa7fd82a` | Nothing | New checks and frames. The two new exemptions apply only to the new check of held mail. |
+
+## The lab, the scenarios and the audit
+
+| Change | Newly accepted | Verdict |
+|---|---|---|
+| `3c4d864b`: the audit repeats a replica's fault | A replica that wins the term with an empty or restored store, since data was destroyed only after the takeover | A lighter fault. **Restored** as `restart_replicas_without_data`. A replica that is rolled back in place competes only in `kill_all_replicas` and in the simulator. |
+| `40b9df0f`: the audit's alert `takeover` | Any number, at any node with replicas | **Tightened**: each needs a term. |
+| `231eb432`: a record's generation is that at its start | A response of the killed process that was read after the restore | Correct, and what `Record` always documented. `tests/regressions/test_audit_records.py` tests it. |
+| `dc61d4b0`: a cheaper load generator | Nothing | Arrivals wait in an unbounded channel, and latency still counts from the scheduled time. The search for the highest rate also steps down. |
+| `64240c00`: latencies per phase | Nothing | The same values, with undelivered messages still counted. |
+| `5630b2eb`: replicas in the lab | Late outcomes within 3 s of a replica's fault | Only with replicas. Their faults explain no failure. |
+| `726f0710`: the lab checks `cold_start` | Nothing | Stricter. |
+| `all-actions`, `two-hubs`, `slow-hub`, `slow-members` | Nothing | More faults, comments, and a longer round trip that fixes the backup. |
+
+## Deleted and changed tests
+
+| Change | Verdict |
+|---|---|
+| `9122770c` deleted `node_crash_just_after_an_attach_causes_no_recovery` with its rule. | **Restored** with the fault of 0.3, an emptied primary. After the loss of a majority's logs such a node now recovers, which is within 57.3. |
+| `9122770c` and `85f0204b` renamed three tests, and changed the pacing tests. | As strict. One now requires a dead letter that it forbade. |
+| `918bec5e`: forged records and unconfirmed entries | As strict. The first must now fail without its rule, and the second also asserts that the attach waits. |
+| `90b48cc5` removed the mark of bug 47.1 from a test that passed by timing. | It failed on main again. **The mark is back.** |
+| `28ecd26b` moved the test of an oversized A2A response. | `test_gateway_files.py` asserts the same failure, for each half. |
+| `9d92769a` reads a worker's output during its retirement, not after it. | The behavior changed, as the changelog says. Output is still lost with `--discard-output`. |
+
+## The promises
+
+[promises-against-0.3](promises-against-0.3.md) lacked 70.1, the wider form of 57.3 and two losses of privacy. These histories ran on the processes of both releases, with six hubs:
+
+| History | 0.3 | Now |
+|---|---|---|
+| Four cosigners are restored while the primary runs or is paused. The node crashes. | Delivered | Delivered |
+| The primary and three cosigners are restored, but not the backup. The node crashes. | Delivered | **Fails** |
+| Four holders are restored, and the node is rolled back. | Recovers | Recovers |
+| The primary and the node are rolled back in place, and three holders are restored. | Recovers | **Runs twice** |
+| Its history 2 | Runs twice | Recovers |
+| Its history 2, with the four rolled back in place | Runs twice | Runs twice, as bug 4.9 states |
+
+A wrong first attempt: with `SIGSTOP` instead of a partition, history 2 passed on 0.3, probably because the paused hubs later read the new view from their sockets.
+Its claim that a member of 0.3 granted any higher promise matches the code. Its rows on memory snapshots, downtimes and popular agents were not checked.
+
+## Failing seeds
+
+| Seed | Cause |
+|---|---|
+| 9000000000786 | The simulator. `prevent_failover` dropped the pre-votes of a hub that was already the primary, for ever. After a change of the cosigners that hub could neither start a view nor hand over. The filter now spares it. |
+| 1000000007184 | [70.2](bugs/70.2-withheld-claim-blocks-reused-key.md) |
