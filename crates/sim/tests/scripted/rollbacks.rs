@@ -16,7 +16,7 @@ use zoweave_sim::{
 
 use crate::session_log::{
     HOME, NODE, SETTLE_TIME, deliver_message, drop_logins, drop_view_frames, find_backup,
-    is_list_request, list_other_hubs, lose_session_log, start_pair, wait_for_fence,
+    is_list_request, list_other_hubs, lose_session_log, start_pair, take_backups, wait_for_fence,
 };
 
 const TWO_HUBS_AND_NODE: [Host; 3] = [Host::Hub(0), HOME, NODE];
@@ -178,6 +178,34 @@ fn counter_from_before_a_restore_causes_no_recovery_after_a_later_power_loss() {
         simulation.start_stopped_hosts();
         assert_eq!(wait_for_fence(&mut simulation, &carol), 0, "has_mark={has_mark}");
     }
+}
+
+#[test]
+#[should_panic(expected = "bug 70.3: ")]
+fn counter_that_a_running_node_returned_late_causes_no_recovery_after_a_later_crash() {
+    let (mut simulation, alice, bob) = start_pair(2);
+    let (hubs, survivor) = ([Host::Hub(0), HOME], Host::Node(alice.node));
+    let backups = take_backups(&mut simulation, &hubs);
+    for _ in 0..30 {
+        deliver_message(&mut simulation, &alice, &bob);
+        simulation.run_for(SETTLE_TIME);
+    }
+    simulation.stop_host(NODE, StopKind::Kill);
+    simulation.partition_hosts(&[survivor], &hubs);
+    kill_hosts(&mut simulation, hubs);
+    backups.iter().for_each(|(hub, backup)| simulation.restore_host(*hub, backup));
+    simulation.run_for(SETTLE_TIME * 2);
+    simulation.heal_partitions();
+    let node = simulation.add_node(1);
+    simulation.start_host(Host::Node(node));
+    let carol = simulation.create_agent(node, "carol");
+    simulation.run_for(SETTLE_TIME * 10);
+
+    let crashed_hosts = [Host::Node(node), Host::Hub(0), HOME];
+    kill_hosts(&mut simulation, crashed_hosts);
+    crashed_hosts.into_iter().for_each(|host| simulation.start_host(host));
+
+    assert_eq!(wait_for_fence(&mut simulation, &carol), 0, "bug 70.3: a crash caused a recovery");
 }
 
 fn is_rollback_of_majority_detected(are_counters_dropped: bool) -> bool {
