@@ -1,10 +1,10 @@
 # 70.3 A counter that a running node returned too late discards the log at a later restart
 
-State: open
+State: partly fixed
 
 ## Found by
 
-The simulator, with seed 70301120 at `3ba8e75b`, once a majority's rollback no longer excused the rest of a run.
+The simulator, with seeds 70301120 and 3000000000938 at `3ba8e75b`, once a majority's rollback no longer excused the rest of a run.
 
 ## Symptom
 
@@ -15,17 +15,20 @@ and an agent whose node had only crashed recovered.
 
 A running node keeps the highest rollback counter that it has seen, and a hub compares returned counters only at its start. One that arrives later is ignored, so the hub's
 counter stays below it. At the next start the node returns it in time, and it looks like a new rollback. [4.9](4.9-session-log-of-a-rolled-back-majority.md) withdrew
-stored counters for this reason, but those in memory do the same.
+stored counters for this reason, but those in memory do the same. A group with empty disks does not even wait for them, as in both seeds.
 
 ## Fix
 
-None yet. The home hub could raise its counter above each one that arrives late. That would also discard the only evidence of a rollback that it has missed, so it should record the loss then.
+A home hub that found no counter, on its disk or in its group, raises its own to each one that reaches it later. Such a group has no log that the counter could have exposed.
+
+After other restores that would discard the only evidence of a missed rollback, so it was not done.
 
 ## Tests
 
-Expected to fail, in `crates/sim/tests/scripted/rollbacks.rs`: `counter_that_a_running_node_returned_late_causes_no_recovery_after_a_later_crash`.
+In `crates/sim/tests/scripted/rollbacks.rs`: `late_counter_from_before_the_loss_of_all_disks_causes_no_recovery`. `late_counter_from_before_a_restore_causes_no_recovery` is expected to fail.
 The checker has no exemption for it.
 
 ## Remaining
 
 After the restore of a majority, a restart of the group can discard its session log once more, until the home hub's counter has passed the lost one or the nodes that have it have restarted.
+After the loss of all disks, that takes a node that reconnects to another member only.

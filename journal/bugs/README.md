@@ -23,7 +23,6 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [57.3](57.3-cosigners-restore-fails-crashed-nodes-mail.md) The restore of four cosigners fails the waiting mail of a node that only crashed
 - [70.1](70.1-partly-marked-rollback-runs-twice.md) A majority that is partly restored and partly rolled back in place hides a node's rollback
 - [70.2](70.2-withheld-claim-blocks-reused-key.md) A stored claim under a revoked key blocks the next message with its id
-- [70.3](70.3-late-counter-discards-later-log.md) A counter that a running node returned too late discards the log at a later restart
 
 ## Partly fixed
 
@@ -80,6 +79,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [47.1](47.1-refused-stream-saturates-link.md) A refused stream saturates a slow link
 - [57.2](57.2-first-message-sealed-for-revoked-key.md) A first message to a popular agent is sealed for a revoked key
 - [58.5](58.5-unread-tasks-block-the-read-one.md) Unread tasks block the task that is being read
+- [70.3](70.3-late-counter-discards-later-log.md) A counter that a running node returned too late discards the log at a later restart
 
 ## Fixed
 

@@ -79,7 +79,7 @@ impl Member {
         let home = self.group.home;
         let known_value = get_counter_value(&self.voter.votes);
         if counter.value > known_value.max(self.losses.returned_counter_value)
-            && !self.voter.is_current()
+            && (!self.voter.is_current() || home == self.hub)
             && counter.verify(home)
         {
             self.losses.returned_counter_value = counter.value;

@@ -36,6 +36,8 @@ pub(super) struct RollbackGuard {
     stored: StoredCounter,
     /// Whether the group's counter has been compared with `stored`.
     is_checked: bool,
+    /// Whether neither had a counter then. Such a group has no log, and waits for no returned counter.
+    is_new_group: bool,
     /// Whether a write has followed the latest counter.
     is_counter_requested: bool,
     /// The latest counter until a majority stores it, and how many other members do.
@@ -53,6 +55,7 @@ impl RollbackGuard {
         Self {
             stored: store.get(&STORED_COUNTER, &()).unwrap_or_default(),
             is_checked: false,
+            is_new_group: false,
             is_counter_requested: false,
             replication: None,
             coalescer: Coalescer::default(),
@@ -103,6 +106,11 @@ impl Views {
             self.check_counter(context);
         }
         let (now, guard, own) = (context.io.now.monotonic, &mut self.guard, &mut self.members[0]);
+        // At the next start, a counter from before the loss of all disks would look like a rollback.
+        if guard.is_new_group && own.losses.returned_counter_value > guard.stored.value {
+            guard.stored.value = own.losses.returned_counter_value;
+            guard.request_counter();
+        }
         let own_count = usize::from(own.is_in_group());
         if let Some((counter, _)) = guard
             .replication
@@ -143,6 +151,7 @@ impl Views {
             member.wakeup.request_flush();
         }
         (self.guard.stored.value, self.guard.is_checked) = (value.max(group_value), true);
+        self.guard.is_new_group = self.guard.stored.value == 0;
         self.guard.request_counter();
     }
 }

@@ -180,12 +180,14 @@ fn counter_from_before_a_restore_causes_no_recovery_after_a_later_power_loss() {
     }
 }
 
-#[test]
-#[should_panic(expected = "bug 70.3: ")]
-fn counter_that_a_running_node_returned_late_causes_no_recovery_after_a_later_crash() {
+/// Restores both hubs while a running node is cut off. Returns whether a later crash causes a recovery.
+fn does_late_counter_cause_recovery(are_disks_emptied: bool) -> bool {
     let (mut simulation, alice, bob) = start_pair(2);
     let (hubs, survivor) = ([Host::Hub(0), HOME], Host::Node(alice.node));
-    let backups = take_backups(&mut simulation, &hubs);
+    let backups = match are_disks_emptied {
+        true => hubs.map(|hub| (hub, Backup::default())).into(),
+        false => take_backups(&mut simulation, &hubs),
+    };
     for _ in 0..30 {
         deliver_message(&mut simulation, &alice, &bob);
         simulation.run_for(SETTLE_TIME);
@@ -196,7 +198,7 @@ fn counter_that_a_running_node_returned_late_causes_no_recovery_after_a_later_cr
     backups.iter().for_each(|(hub, backup)| simulation.restore_host(*hub, backup));
     simulation.run_for(SETTLE_TIME * 2);
     simulation.heal_partitions();
-    let node = simulation.add_node(1);
+    let node = simulation.add_node(0);
     simulation.start_host(Host::Node(node));
     let carol = simulation.create_agent(node, "carol");
     simulation.run_for(SETTLE_TIME * 10);
@@ -204,8 +206,18 @@ fn counter_that_a_running_node_returned_late_causes_no_recovery_after_a_later_cr
     let crashed_hosts = [Host::Node(node), Host::Hub(0), HOME];
     kill_hosts(&mut simulation, crashed_hosts);
     crashed_hosts.into_iter().for_each(|host| simulation.start_host(host));
+    wait_for_fence(&mut simulation, &carol) > 0
+}
 
-    assert_eq!(wait_for_fence(&mut simulation, &carol), 0, "bug 70.3: a crash caused a recovery");
+#[test]
+fn late_counter_from_before_the_loss_of_all_disks_causes_no_recovery() {
+    assert!(!does_late_counter_cause_recovery(true));
+}
+
+#[test]
+#[should_panic(expected = "bug 70.3: ")]
+fn late_counter_from_before_a_restore_causes_no_recovery() {
+    assert!(!does_late_counter_cause_recovery(false), "bug 70.3: a crash caused a recovery");
 }
 
 fn is_rollback_of_majority_detected(are_counters_dropped: bool) -> bool {
