@@ -66,4 +66,5 @@ Its claim that a member of 0.3 granted any higher promise matches the code. Its 
 |---|---|
 | 9000000000786 | The simulator. `prevent_failover` dropped the pre-votes of a hub that was already the primary, for ever. After a change of the cosigners that hub could neither start a view nor hand over. The filter now spares it. |
 | 70301120, 3000000000938 | [70.3](bugs/70.3-late-counter-discards-later-log.md), which only the tightened invariants find. Both pass with its partial fix. |
+| 1000070300288 | [70.4](bugs/70.4-retry-matches-expired-import.md) |
 | 1000000007184 | [70.2](bugs/70.2-withheld-claim-blocks-reused-key.md) |

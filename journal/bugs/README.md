@@ -23,6 +23,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [57.3](57.3-cosigners-restore-fails-crashed-nodes-mail.md) The restore of four cosigners fails the waiting mail of a node that only crashed
 - [70.1](70.1-partly-marked-rollback-runs-twice.md) A majority that is partly restored and partly rolled back in place hides a node's rollback
 - [70.2](70.2-withheld-claim-blocks-reused-key.md) A stored claim under a revoked key blocks the next message with its id
+- [70.4](70.4-retry-matches-expired-import.md) A retry with a reused key fails on the imported claim of an expired message
 
 ## Partly fixed
 

@@ -358,24 +358,31 @@ fn full_disk_leaves_the_copy_at_the_hub() {
     assert_eq!(list_unverified_payloads(&mut simulation), ["0", "1"]);
 }
 
+fn send_with_key(
+    simulation: &mut Simulation,
+    (sender, recipient): (&Agent, &Agent),
+    payload: &str,
+    ttl_ms: Option<u64>,
+    retry: bool,
+) -> MessageIndex {
+    let request = SendRequest {
+        idempotency_key: Some("key".to_owned()),
+        ttl_ms,
+        retry,
+        ..SendRequest::new(recipient.address.clone(), payload)
+    };
+    simulation.send_request(sender, MessageRequest::Send(request))
+}
+
 #[test]
 #[should_panic(expected = "bug 70.2: ")]
 fn expired_claim_under_a_revoked_key_delays_no_later_message_with_its_id() {
     let (mut simulation, alice, bob) = start_pair();
-    let send_with_key = |simulation: &mut Simulation, payload: &str, ttl_ms| {
-        let idempotency_key = Some("key".to_owned());
-        let request = SendRequest {
-            idempotency_key,
-            ttl_ms,
-            ..SendRequest::new(bob.address.clone(), payload)
-        };
-        simulation.send_request(&alice, MessageRequest::Send(request))
-    };
     let backup = simulation.take_backup(ALICE_NODE);
     simulation.filter_frames(FrameAction::Drop, |sender, _, frame| {
         sender == BOB_NODE && matches!(frame, Frame::Session(SessionFrame::Report { .. }))
     });
-    send_with_key(&mut simulation, "claimed", Some(2000));
+    send_with_key(&mut simulation, (&alice, &bob), "claimed", Some(2000), false);
     simulation.run_for(SETTLE_TIME / 5);
     simulation.stop_host(BOB_NODE, StopKind::Kill);
     simulation.clear_frame_filter();
@@ -383,8 +390,25 @@ fn expired_claim_under_a_revoked_key_delays_no_later_message_with_its_id() {
     simulation.run_for(REPORT_TIME);
     simulation.start_host(BOB_NODE);
 
-    let message = send_with_key(&mut simulation, "later", None);
+    let message = send_with_key(&mut simulation, (&alice, &bob), "later", None, false);
     simulation.run_for(4 * REPORT_TIME);
 
     assert!(simulation.get_result(message).is_some(), "bug 70.2: the later message is pending");
+}
+
+#[test]
+#[should_panic(expected = "bug 70.4: ")]
+fn retry_with_an_expired_key_and_other_content_is_delivered_after_restores_of_both_nodes() {
+    let (mut simulation, alice, bob) = start_pair();
+    let backups = [ALICE_NODE, BOB_NODE].map(|node| simulation.take_backup(node));
+    let first = send_with_key(&mut simulation, (&alice, &bob), "first", Some(2000), false);
+    simulation.assert_delivered(first);
+    simulation.run_for(REPORT_TIME);
+    restore_node(&mut simulation, &bob, &backups[1]);
+    restore_node(&mut simulation, &alice, &backups[0]);
+
+    let message = send_with_key(&mut simulation, (&alice, &bob), "second", None, true);
+
+    let failure = simulation.wait_for_outcome(message).failure;
+    assert!(failure.is_none(), "bug 70.4: the new message failed with {failure:?}");
 }
