@@ -10,7 +10,7 @@ use zoweave_client::types::{
     TranscriptRead,
 };
 use zoweave_protocol::content::{Disposition, Rejection};
-use zoweave_protocol::{FailureReason, Notice, codec};
+use zoweave_protocol::{FailureReason, MessageId, Notice, codec};
 use zoweave_runtime::scheduling::Cost;
 
 use super::backlog::Backlog;
@@ -22,7 +22,7 @@ use super::tables::{InboxKey, InboxMessage, Progress, State, TaskStream, try_rea
 use super::task_results::find_task_message;
 use crate::messaging::services::Services;
 use crate::messaging::tasks::{
-    Decision, Entry, READ_JOB, Task, TaskKey, Transcript, record_offered_answer,
+    Decision, Entry, READ_JOB, Replay, Task, TaskKey, Transcript, record_offered_answer,
     require_confirmation,
 };
 use crate::pins::SenderRejection;
@@ -201,10 +201,51 @@ impl PageBuilder<'_, '_, '_> {
         let message = (self.backlog.get_unfinished(self.services.store(), key)).filter(|message| {
             message.send.id == candidate.input.send_id && message.is_in_transcript()
         });
-        let Some(mut message) = message else {
-            self.transcript.pass_candidate(candidate);
-            return Err(Obstacle::Lost);
+        let (mut message, reply_to) = match (message, self.transcript.check_replay(candidate.input))
+        {
+            (_, Replay::Never) | (None, Replay::IfUnfinished) => {
+                self.transcript.pass_candidate(candidate);
+                return Err(Obstacle::Lost);
+            }
+            // It is delivered. Its entry is a gap if the node has evicted it since.
+            (None, Replay::Always { reply_to }) => (None, reply_to),
+            (Some(message), _) => (Some(message.clone()), self.check_input(key, message)?),
         };
+        let store = &mut self.services.context.io.store;
+        let decision = self.transcript.decide(store, candidate, reply_to);
+        if decision == Decision::SelectIfNext && !self.page.entries.is_empty() {
+            return Ok(None);
+        }
+        self.transcript.apply_decision(store, candidate, reply_to, decision);
+        let progress =
+            if decision == Decision::Skip { Progress::Skipped } else { Progress::Unread };
+        if let Some(message) = &mut message
+            && message.state != State::InTranscript(progress)
+        {
+            self.backlog.set_progress(store, key, message, progress);
+        }
+        let request = self.backlog.task_routes.get_request(self.stream);
+        let may_be_redelivered = (request.and_then(|key| self.backlog.get_unfinished(store, key)))
+            .is_some_and(|request| !matches!(request.state, State::Claimed { lease, .. } if !lease.redeliver));
+        // Any handler can ask for a retry.
+        if reply_to.is_some() && request.is_some() {
+            record_offered_answer(store, self.stream.key());
+        }
+        if matches!(decision, Decision::Select | Decision::SelectIfNext) {
+            let mut entry = self.transcript.build_entry(key.id, candidate.input.send_id);
+            entry.is_replayable =
+                may_be_redelivered && reply_to.is_none() && !self.transcript.has_asked_question();
+            self.transcript.append_entry(store, entry);
+        }
+        Ok(Some(decision))
+    }
+
+    /// Returns the `reply_to` of an unfinished input that may be read.
+    fn check_input(
+        &mut self,
+        key: InboxKey,
+        message: InboxMessage,
+    ) -> Result<Option<MessageId>, Obstacle> {
         let failure_reason = self.backlog.find_failure_reason(self.services, key, &message);
         let body = match failure_reason {
             Some(_) => Err(Obstacle::Lost),
@@ -213,9 +254,9 @@ impl PageBuilder<'_, '_, '_> {
                 body.map_err(|_| Obstacle::Delay(RECHECK_INTERVAL))
             }),
         };
-        let reply_to = match body {
-            Ok(Some(stored)) => stored.body.reply_to,
-            Err(Obstacle::Delay(delay)) => return Err(Obstacle::Delay(delay)),
+        match body {
+            Ok(Some(stored)) => Ok(stored.body.reply_to),
+            Err(Obstacle::Delay(delay)) => Err(Obstacle::Delay(delay)),
             // The failure of an input fails its task, so no later input may precede it.
             Ok(None) | Err(Obstacle::Lost) => {
                 let reason =
@@ -226,33 +267,9 @@ impl PageBuilder<'_, '_, '_> {
                     message,
                     failure_reason.unwrap_or(reason),
                 );
-                return Err(Obstacle::Delay(Duration::ZERO));
+                Err(Obstacle::Delay(Duration::ZERO))
             }
-        };
-        let store = &mut self.services.context.io.store;
-        let decision = self.transcript.decide(store, candidate, reply_to);
-        if decision == Decision::SelectIfNext && !self.page.entries.is_empty() {
-            return Ok(None);
         }
-        self.transcript.apply_decision(store, candidate, reply_to, decision);
-        let progress =
-            if decision == Decision::Skip { Progress::Skipped } else { Progress::Unread };
-        if message.state != State::InTranscript(progress) {
-            self.backlog.set_progress(store, key, &mut message, progress);
-        }
-        let request = self.backlog.task_routes.get_request(self.stream);
-        let may_be_redelivered = (request.and_then(|key| self.backlog.get_unfinished(store, key)))
-            .is_some_and(|request| !matches!(request.state, State::Claimed { lease, .. } if !lease.redeliver));
-        if reply_to.is_some() && may_be_redelivered {
-            record_offered_answer(store, self.stream.key());
-        }
-        if matches!(decision, Decision::Select | Decision::SelectIfNext) {
-            let mut entry = self.transcript.build_entry(key.id, message.send.id);
-            entry.is_replayable =
-                may_be_redelivered && reply_to.is_none() && !self.transcript.has_asked_question();
-            self.transcript.append_entry(store, entry);
-        }
-        Ok(Some(decision))
     }
 
     fn offer_entry(&mut self, index: u64, entry: Entry) -> Result<ReceivedMessage, Obstacle> {

@@ -19,7 +19,7 @@ const ATTEMPTS: Table<TaskKey, BTreeMap<u32, Name>> = Table::new(table_ids::TASK
 const UNATTRIBUTED_FAILURES: Table<TaskKey, bool> =
     Table::new(table_ids::TASK_UNATTRIBUTED_FAILURES);
 
-/// The tasks for which a consumer with `redeliver` was offered an answer.
+/// The tasks whose handler was offered an answer.
 const ANSWERED_TASKS: Table<TaskKey, ()> = Table::new(table_ids::ANSWERED_TASKS);
 
 pub fn record_offered_answer(store: &mut Store, key: TaskKey) {

@@ -375,6 +375,9 @@ pub(super) fn update_task(
             transcript.acknowledge_entries(range.end);
             services.tasks.acknowledged.push((key, task.peer));
         }
+        if request.checkpoint.is_some() {
+            transcript.record_checkpoint();
+        }
     }
     transcript.save(services.store_mut());
     services.tasks.apply_own_update(services.context, key, part, reply_to);

@@ -11,7 +11,10 @@
 //! | Deferred input, while no question is open | Selected first |
 //! | Any other | Selected |
 //!
-//! Each attempt starts again at the first input, and gets those that are still unfinished.
+//! Each attempt starts again at the first input. It gets no input that was read before the checkpoint.
+//! Of the others it gets the unfinished ones, and those in an earlier attempt's [`ReplayRange`].
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use zoweave_client::types::TaskRole;
@@ -35,6 +38,22 @@ pub struct Input {
     pub send_id: SendId,
     /// The last attempt that has deferred it, or 0.
     deferring_attempt: u32,
+    selection: Option<Selection>,
+}
+
+/// The latest entry of an input.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Selection {
+    attempt: u32,
+    index: u64,
+    reply_to: Option<MessageId>,
+}
+
+/// The entries of one attempt that the next needs too: from its checkpoint to its next question.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct ReplayRange {
+    start_index: u64,
+    end_index: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,6 +75,9 @@ pub(super) struct InputSelector {
     has_open_question: bool,
     /// The last answer was to another attempt, or to an answered question.
     has_stale_answer: bool,
+    has_checkpoint: bool,
+    /// By attempt. The default range has no item.
+    replay_ranges: BTreeMap<u32, ReplayRange>,
 }
 
 /// An input on which a decision is due.
@@ -64,6 +86,17 @@ pub struct Candidate {
     pub input: Input,
     number: u64,
     is_deferred: bool,
+}
+
+/// What an earlier read of an input means for the present attempt.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Replay {
+    /// The checkpoint has its effect.
+    Never,
+    IfUnfinished,
+    Always {
+        reply_to: Option<MessageId>,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -85,11 +118,14 @@ impl Transcript {
         let attempt = get_current_attempt(store, task);
         let header = &mut transcript.header;
         if header.attempt != attempt {
-            let InputSelector { input_count, first_number, .. } = header.selector;
+            let InputSelector { input_count, first_number, has_checkpoint, replay_ranges, .. } =
+                std::mem::take(&mut header.selector);
             header.selector = InputSelector {
                 input_count,
                 first_number,
                 next_number: first_number,
+                has_checkpoint,
+                replay_ranges,
                 has_stale_answer: has_offered_answer(store, task),
                 ..InputSelector::default()
             };
@@ -100,7 +136,7 @@ impl Transcript {
     }
 
     pub fn add_input(&mut self, store: &mut Store, id: MessageId, send_id: SendId) {
-        let input = Input { id, send_id, deferring_attempt: 0 };
+        let input = Input { id, send_id, deferring_attempt: 0, selection: None };
         insert_row(store, &INPUTS, (self.key, self.header.selector.input_count), &input);
         self.header.selector.input_count += 1;
     }
@@ -120,6 +156,32 @@ impl Transcript {
             false => insert_row(store, &QUESTIONS, (self.key, id), &question),
         }
         (self.header.selector.has_asked, self.header.selector.has_open_question) = (true, true);
+        let range = self.header.selector.replay_ranges.entry(self.header.attempt).or_default();
+        range.end_index.get_or_insert(self.header.entry_count);
+    }
+
+    /// Call it after the question and the acknowledgement of the update that has the checkpoint.
+    pub(super) fn record_checkpoint(&mut self) {
+        let range = ReplayRange { start_index: self.header.read_index, end_index: None };
+        self.header.selector.replay_ranges.insert(self.header.attempt, range);
+        self.header.selector.has_checkpoint = true;
+    }
+
+    pub fn check_replay(&self, input: Input) -> Replay {
+        let Some(Selection { attempt, index, reply_to }) = input.selection else {
+            return Replay::IfUnfinished;
+        };
+        let selector = &self.header.selector;
+        let range = selector.replay_ranges.get(&attempt).copied().unwrap_or_default();
+        if index < range.start_index {
+            Replay::Never
+        } else if range.end_index.is_none_or(|end_index| index < end_index)
+            && (reply_to.is_none() || selector.has_checkpoint)
+        {
+            Replay::Always { reply_to }
+        } else {
+            Replay::IfUnfinished
+        }
     }
 
     pub fn has_unread_input(&self) -> bool {
@@ -177,9 +239,18 @@ impl Transcript {
         self.pass_candidate(candidate);
         let Candidate { input, number, is_deferred } = candidate;
         let attempt = self.header.attempt;
-        if decision == Decision::Defer {
-            store.put(&INPUTS, &(self.key, number), &Input { deferring_attempt: attempt, ..input });
-            self.header.selector.first_deferred.get_or_insert(number);
+        match decision {
+            Decision::Defer => {
+                let input = Input { deferring_attempt: attempt, ..input };
+                store.put(&INPUTS, &(self.key, number), &input);
+                self.header.selector.first_deferred.get_or_insert(number);
+            }
+            Decision::Select | Decision::SelectIfNext => {
+                let selection = Selection { attempt, index: self.header.entry_count, reply_to };
+                let input = Input { selection: Some(selection), ..input };
+                store.put(&INPUTS, &(self.key, number), &input);
+            }
+            Decision::Skip => {}
         }
         let Some(id) = reply_to.filter(|_| !is_deferred) else { return };
         let is_stale = matches!(decision, Decision::Defer | Decision::Skip);

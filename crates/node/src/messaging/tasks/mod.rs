@@ -40,7 +40,7 @@ pub(super) use self::attempts::{
 pub(super) use self::checkpoints::get_checkpoint;
 pub(super) use self::commands::TaskCommands;
 pub(super) use self::confirmations::require_confirmation;
-pub(super) use self::inputs::Decision;
+pub(super) use self::inputs::{Decision, Replay};
 use self::lost_updates::delete_lost_updates;
 pub(super) use self::lost_updates::{LostUpdates, change_lost_updates, get_lost_updates};
 pub(super) use self::readers::READ_JOB;

@@ -185,7 +185,6 @@ impl Dispatcher {
                 }
                 if let Some(task) = received.task.filter(|task| task.role == TaskRole::Worker)
                     && received.reply_to.is_some()
-                    && consumer.lease.redeliver
                 {
                     record_offered_answer(services.store_mut(), (key.agent, task.id));
                 }
