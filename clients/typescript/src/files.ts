@@ -1,7 +1,7 @@
 /** Moves files between the local disk and the node, which stores, transfers and resumes them. */
 
 import { createHash } from "node:crypto";
-import { type FileHandle, lstat, open, rename, rm, stat } from "node:fs/promises";
+import { type FileHandle, link, lstat, open, rename, rm, stat } from "node:fs/promises";
 import { setImmediate as nextIteration } from "node:timers/promises";
 import { basename, dirname, join } from "node:path";
 
@@ -88,8 +88,10 @@ async function savePayload(
         : output.writeFile(content));
       await output.sync();
     });
-    if (!overwrite && (await isSaved(path, sha256))) return;
-    await rename(temporaryPath, path);
+    // Unlike a rename, a link fails if a concurrent call has created the path.
+    await (overwrite ? rename : link)(temporaryPath, path).catch(async (error: unknown) => {
+      if (overwrite || !(await isSaved(path, sha256))) throw error;
+    });
     if (process.platform !== "win32") {
       await runWithHandle(dirname(path), "r", (directory) => directory.sync());
     }

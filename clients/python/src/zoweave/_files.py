@@ -76,8 +76,7 @@ async def save_payload(
             else:
                 await asyncio.to_thread(output.write, payload)
             await asyncio.to_thread(_sync_file, output)
-        if overwrite or not await asyncio.to_thread(_is_saved, target, sha256):
-            await asyncio.to_thread(_rename_durably, temporary_path, target)
+        await asyncio.to_thread(_publish_file, temporary_path, target, sha256, overwrite)
     finally:
         temporary_path.unlink(missing_ok=True)
 
@@ -183,8 +182,13 @@ def _sync_file(output: BinaryIO) -> None:
     os.fsync(output.fileno())
 
 
-def _rename_durably(source: Path, target: Path) -> None:
-    source.replace(target)
+def _publish_file(source: Path, target: Path, sha256: str, overwrite: bool) -> None:
+    """Unlike a rename, a link fails if a concurrent call has created target."""
+    try:
+        (os.replace if overwrite else os.link)(source, target)
+    except FileExistsError:
+        if not _is_saved(target, sha256):
+            raise
     if os.name == "posix":
         descriptor = os.open(target.parent, os.O_RDONLY)
         try:
