@@ -80,7 +80,7 @@ export class Agent {
     return submitFile(this.#sender.transport, this.name, path, options, this.submit.bind(this, to));
   }
 
-  /** Returns a payload for any message, reply or task. The node keeps the file for an hour. */
+  /** Returns a payload for one message, reply or task, which must follow within an hour. */
   uploadFile(path: string, { name }: { name?: string } = {}): Promise<FileInfo> {
     return uploadFile(this.#sender.transport, this.name, path, name);
   }

@@ -112,7 +112,7 @@ impl Agent {
         }
     }
 
-    /// Returns a payload for any message, reply or task. The node keeps the file for an hour.
+    /// Returns a payload for one message, reply or task, which must follow within an hour.
     pub async fn upload_file(&self, file: &LocalFile) -> Result<Payload> {
         self.upload_chunks(&file.info, |offset, length| file.read_chunk(offset, length)).await
     }

@@ -246,7 +246,8 @@ pub enum FilesCommand {
     /// [`Reply::File`], or the error `not_found` unless the file is complete.
     StartDownload(FileAddress),
     /// [`Reply::FilePart`].
-    ReadPart { file: FileAddress, index: u64 },
+    /// Unless `is_whole`, the client gets only some of the part, which counts toward no download.
+    ReadPart { file: FileAddress, index: u64, is_whole: bool },
     /// [`Reply::File`].
     Get(FileAddress),
     /// [`Reply::File`], as of before the deletion.

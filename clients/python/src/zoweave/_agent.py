@@ -82,7 +82,7 @@ class AsyncAgent:
         return await submit_file(transport, self.name, path, name, options, submit_message)
 
     async def upload_file(self, path: StrPath, *, name: str | None = None) -> File:
-        """Returns a payload for any message, reply or task. The node keeps the file for an hour."""
+        """Returns a payload for one message, reply or task, which must follow within an hour."""
         return await upload_file(self._sender.transport, self.name, path, name)
 
     async def wait_for_outcome(self, message_id: str) -> None:

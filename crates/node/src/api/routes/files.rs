@@ -4,7 +4,7 @@ use axum::body::Body;
 use axum::http::header::{
     ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE, RANGE, X_CONTENT_TYPE_OPTIONS,
 };
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::{HeaderMap, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -124,6 +124,7 @@ async fn download_file(
     caller: Caller,
     Path((agent, sha256)): Path<(Name, FileDigest)>,
     Query(DownloadQuery { offset, max_bytes }): Query<DownloadQuery>,
+    method: Method,
     headers: HeaderMap,
 ) -> Result<Response, HttpError> {
     caller.require_agent(&agent)?;
@@ -144,11 +145,13 @@ async fn download_file(
     let (start, end, part_bytes) = (range.start, range.end, FILE_PART_BYTES as u64);
     let caller = std::sync::Arc::new(caller);
     let parts = stream::iter(start / part_bytes..end.div_ceil(part_bytes)).map(move |index| {
+        let [offset, next_offset] =
+            [index, index + 1].map(|index| compute_part_offset(size_bytes, index));
+        let is_whole = method == Method::GET && start <= offset && next_offset <= end;
         let (caller, command) =
-            (caller.clone(), FilesCommand::ReadPart { file: file.clone(), index });
+            (caller.clone(), FilesCommand::ReadPart { file: file.clone(), index, is_whole });
         async move {
             let bytes: Bytes = caller.run_command(command).await?;
-            let offset = compute_part_offset(size_bytes, index);
             let length = bytes.len().min((end - offset) as usize);
             Ok::<_, ApiError>(bytes.slice(start.saturating_sub(offset) as usize..length))
         }

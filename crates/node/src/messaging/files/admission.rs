@@ -42,9 +42,6 @@ pub(super) enum Refusal {
 impl Admission {
     pub fn add_loaded_file(&mut self, key: FileKey, row: &StoredFile) {
         self.unwritten_bytes += count_unwritten_bytes(key, row);
-        if row.state == FileState::AwaitingSpace {
-            self.add_waiting_file(key);
-        }
     }
 
     pub fn add_waiting_file(&mut self, key: FileKey) {

@@ -48,8 +48,8 @@ impl FileCommands {
                 build_upload_key(services, &file, size_bytes)
                     .and_then(|key| self.write_part(services, request, key, index, bytes))
             }
-            FilesCommand::ReadPart { file, index } => {
-                self.read_part(services, request, &file, index)
+            FilesCommand::ReadPart { file, index, is_whole } => {
+                self.read_part(services, request, &file, index, is_whole)
             }
             FilesCommand::StartDownload(file) => get_file(services, &file).and_then(|status| {
                 let status = Some(status).filter(|status| status.is_complete);
@@ -146,6 +146,7 @@ impl FileCommands {
         request: RequestId,
         file: &FileAddress,
         index: u64,
+        is_whole: bool,
     ) -> Result<(), ApiError> {
         let copy =
             services.files.find_complete_copy(services.find_agent(&file.agent)?, file.sha256);
@@ -156,7 +157,7 @@ impl FileCommands {
         let cost = Cost::of_bytes(part.byte_count());
         let task = services.context.io.workers.start_computation(cost, move || part.load());
         self.reads.insert(request, Read { key, file_id, task });
-        services.files.retain_after_read(services.context, key, index);
+        services.files.retain_after_read(services.context, key, is_whole.then_some(index));
         Ok(())
     }
 }

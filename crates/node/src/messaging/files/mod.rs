@@ -84,8 +84,8 @@ struct Entry {
     row: StoredFile,
     /// With each message's peer.
     bodies: BTreeSet<(AgentId, BodyKey)>,
-    /// How many more received messages than complete downloads it has had.
-    unread_count: u64,
+    /// By index, the reads of whole parts that no complete download includes yet.
+    read_counts: BTreeMap<u64, u64>,
     /// By recipient of a pending message, the end of the part that was transmitted last.
     sent_bytes: BTreeMap<AgentId, u64>,
 }
@@ -110,13 +110,20 @@ impl Files {
                 Entry {
                     row,
                     bodies: BTreeSet::new(),
-                    unread_count: 1,
+                    read_counts: BTreeMap::new(),
                     sent_bytes: BTreeMap::new(),
                 },
             );
         }
-        for (body, reference) in store.scan(&REFERENCES, .., usize::MAX) {
+        for (body, (reference, is_settled)) in store.scan(&REFERENCES, .., usize::MAX) {
             files.index_reference(body, reference);
+            files.retention.settled_bodies.extend(is_settled.then_some(body));
+            // Body numbers follow the order of arrival. A repeated key is skipped once it is admitted.
+            if (files.entries.get(&reference.file))
+                .is_some_and(|entry| entry.row.state == FileState::AwaitingSpace)
+            {
+                files.admission.add_waiting_file(reference.file);
+            }
         }
         files
     }

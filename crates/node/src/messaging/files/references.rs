@@ -10,7 +10,7 @@ use zoweave_runtime::Store;
 use zoweave_runtime::store::StoreError;
 
 use super::admission::check_size;
-use super::tables::{BodyKey, FileKey, FileState, PARTS, REFERENCES, Reference, StoredPart};
+use super::tables::{BodyKey, FILES, FileKey, FileState, PARTS, REFERENCES, Reference, StoredPart};
 use super::{Entry, Files, build_range};
 use crate::Context;
 
@@ -104,7 +104,8 @@ impl Files {
         let is_new = self.create_file(context, key, Some(hub));
         self.add_reference(&mut context.io.store, body, reference);
         let entry = self.entries.get_mut(&key).expect("the file exists");
-        entry.unread_count += 1;
+        entry.row.unread_count += 1;
+        context.io.store.put(&FILES, &key, &entry.row);
         if entry.row.state != FileState::AwaitingSpace {
             return;
         }
@@ -151,6 +152,13 @@ impl Files {
         }
     }
 
+    /// Whether `payload` names a file that the body `body_number` does not have, or not completely.
+    pub fn lacks_file(&self, body_number: u64, payload: &Payload) -> bool {
+        payload.to_file().is_some()
+            && !(self.references.contains_key(&BodyKey::Inbox { body_number })
+                && self.get_progress(body_number) == FileProgress::Complete)
+    }
+
     /// Lets the inbox check again the agent's messages whose files are incomplete, or all agents'.
     pub fn recheck_messages(&mut self, agent: Option<AgentId>) {
         let (first, last) = (agent.unwrap_or(AgentId::MIN), agent.unwrap_or(AgentId::MAX));
@@ -174,6 +182,7 @@ impl Files {
     pub fn handle_inbox_outcome(&mut self, context: &mut Context, body_number: u64) {
         let body = BodyKey::Inbox { body_number };
         if self.get_progress(body_number) != FileProgress::Complete {
+            self.count_read(&mut context.io.store, self.references[&body].file);
             self.remove_reference(context, body);
         } else if self.references.contains_key(&body) {
             self.retention.finished_bodies.push(body);
@@ -181,9 +190,10 @@ impl Files {
     }
 
     /// The message has its outcome, and is no dead letter.
-    pub fn mark_settled(&mut self, body_number: u64) {
+    pub fn mark_settled(&mut self, store: &mut Store, body_number: u64) {
         let body = BodyKey::Inbox { body_number };
-        if self.references.contains_key(&body) {
+        if let Some(reference) = self.references.get(&body) {
+            store.put(&REFERENCES, &body, &(*reference, true));
             self.retention.settled_bodies.insert(body);
         }
     }
@@ -231,7 +241,7 @@ impl Files {
     }
 
     fn add_reference(&mut self, store: &mut Store, body: BodyKey, reference: Reference) {
-        store.put(&REFERENCES, &body, &reference);
+        store.put(&REFERENCES, &body, &(reference, false));
         self.index_reference(body, reference);
     }
 }

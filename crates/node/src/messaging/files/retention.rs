@@ -1,6 +1,6 @@
 //! Creates and fails files, and deletes those that no message and no application needs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Bound;
 use std::time::Duration;
 
@@ -84,7 +84,8 @@ impl Files {
         key: FileKey,
         hub: Option<HubId>,
     ) -> bool {
-        if self.entries.get(&key).is_some_and(|entry| !entry.row.state.is_discarded()) {
+        let old_row = self.entries.get(&key).map(|entry| &entry.row);
+        if old_row.is_some_and(|row| !row.state.is_discarded()) {
             return false;
         }
         let row = StoredFile {
@@ -93,11 +94,12 @@ impl Files {
             state: FileState::AwaitingSpace,
             stored_part_count: 0,
             retained_until: Timestamp::default(),
+            unread_count: old_row.map_or(0, |row| row.unread_count),
         };
         context.io.store.put(&FILES, &key, &row);
         let bodies = self.entries.remove(&key).map_or_else(BTreeSet::new, |failed| failed.bodies);
-        self.entries
-            .insert(key, Entry { row, bodies, unread_count: 0, sent_bytes: BTreeMap::new() });
+        let (read_counts, sent_bytes) = Default::default();
+        self.entries.insert(key, Entry { row, bodies, read_counts, sent_bytes });
         self.retention.schedule_check(key);
         true
     }
@@ -154,27 +156,50 @@ impl Files {
     }
 
     pub(super) fn retain_after_send(&mut self, context: &mut Context, key: FileKey) {
-        let is_unread = key.origin != key.agent && self.entries[&key].unread_count > 0;
+        let is_unread = key.origin != key.agent && self.entries[&key].row.unread_count > 0;
         self.retain_file(context, key, if is_unread { UNREAD_RETENTION } else { USED_RETENTION });
     }
 
     pub(super) fn retain_if_unread(&mut self, context: &mut Context, key: FileKey) {
-        let Entry { row, unread_count, .. } = &self.entries[&key];
-        if *unread_count > 0 && row.state == FileState::Complete {
+        let row = &self.entries[&key].row;
+        if row.unread_count > 0 && row.state == FileState::Complete {
             self.retain_file(context, key, UNREAD_RETENTION);
         }
     }
 
-    pub(super) fn retain_after_read(&mut self, context: &mut Context, key: FileKey, index: u64) {
-        let entry = self.entries.get_mut(&key).expect("the file exists");
+    /// A download is complete once each part was read whole, in any order. `index` is absent for
+    /// a read of less.
+    pub(super) fn retain_after_read(
+        &mut self,
+        context: &mut Context,
+        key: FileKey,
+        index: Option<u64>,
+    ) {
         // An upload that no message has used keeps its retention.
         if key.origin == key.agent {
             return;
         }
-        let is_last_part = index + 1 == key.count_parts();
-        entry.unread_count = entry.unread_count.saturating_sub(is_last_part.into());
-        let is_read = is_last_part && entry.unread_count == 0;
+        let counts = &mut self.entries.get_mut(&key).expect("the file exists").read_counts;
+        if let Some(index) = index {
+            *counts.entry(index).or_default() += 1;
+        }
+        let is_download_complete = counts.len() as u64 == key.count_parts();
+        if is_download_complete {
+            counts.retain(|_, count| {
+                *count -= 1;
+                *count > 0
+            });
+            self.count_read(&mut context.io.store, key);
+        }
+        let is_read = is_download_complete && self.entries[&key].row.unread_count == 0;
         self.retain_file(context, key, if is_read { USED_RETENTION } else { UNREAD_RETENTION });
+    }
+
+    /// Records that one received message needs no further download.
+    pub(super) fn count_read(&mut self, store: &mut Store, key: FileKey) {
+        let row = &mut self.entries.get_mut(&key).expect("the file exists").row;
+        row.unread_count = row.unread_count.saturating_sub(1);
+        store.put(&FILES, &key, row);
     }
 
     pub(super) fn delete_unused_files(
@@ -192,7 +217,7 @@ impl Files {
                 && let Some(reference) = self.references.get(&body)
                 && (!has_inbox_body(&context.io.store, body_number)
                     || (self.retention.settled_bodies.contains(&body)
-                        && self.entries[&reference.file].unread_count == 0))
+                        && self.entries[&reference.file].row.unread_count == 0))
             {
                 self.remove_reference(context, body);
             }

@@ -12,7 +12,9 @@ use crate::table_ids;
 pub(super) const FILES: Table<FileKey, StoredFile> = Table::new(table_ids::FILES);
 /// By [`StoredFile::id`] and index.
 pub(super) const PARTS: Table<(u64, u64), StoredPart> = Table::new(table_ids::FILE_PARTS);
-pub(super) const REFERENCES: Table<BodyKey, Reference> = Table::new(table_ids::FILE_REFERENCES);
+/// With whether the message has its outcome, and is no dead letter.
+pub(super) const REFERENCES: Table<BodyKey, (Reference, bool)> =
+    Table::new(table_ids::FILE_REFERENCES);
 /// For each deleted file's id, how many of its first parts still have a row.
 pub(super) const DELETED_FILES: Table<u64, u64> = Table::new(table_ids::DELETED_FILES);
 
@@ -37,6 +39,8 @@ pub(super) struct StoredFile {
     pub stored_part_count: u64,
     /// The run time until which the file is kept even if no message refers to it.
     pub retained_until: Timestamp,
+    /// How many more received messages than complete downloads it has had.
+    pub unread_count: u64,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

@@ -233,6 +233,15 @@ fn retry_dead_letter(
         let message = format!("message {} belongs to task {task}, so it cannot be retried", key.id);
         return Err(ApiError::new(ErrorCode::TaskEnded, message));
     }
+    if (read_body(services.store(), &message))
+        .is_some_and(|stored| services.files.lacks_file(message.body_number, &stored.body.payload))
+    {
+        let message = format!(
+            "the node lacks the file of dead letter {}, so its sender {} must send it again",
+            key.id, key.sender
+        );
+        return Err(ApiError::new(ErrorCode::InvalidState, message));
+    }
     if let Some(state) = services.get_terminal_reason(key.agent) {
         let message = format!("agent {} cannot receive in the state {state}", delivery_key.agent);
         return Err(ApiError::new(ErrorCode::InvalidState, message));
@@ -295,7 +304,10 @@ pub(super) fn list_dead_letters(
         } else {
             read_body(services.store(), &message)
         };
-        let (payload_damaged, unverified) = (body.is_none(), message.is_stranded());
+        let payload_damaged = (body.as_ref()).is_none_or(|stored| {
+            services.files.lacks_file(message.body_number, &stored.body.payload)
+        });
+        let unverified = message.is_stranded();
         let message = build_received_message(services, key, &message, body.unwrap_or_default());
         let Some(message) = message else { continue };
         byte_count += message.payload.bytes.len();

@@ -97,6 +97,26 @@ pub(super) fn apply_claimed_message(
     if is_obsolete(services, key, message) { Err(FailureReason::TaskEnded) } else { Ok(()) }
 }
 
+/// Whether `message` is a request that waits for its file although its task is canceled.
+pub(super) fn is_canceled_transfer(
+    backlog: &Backlog,
+    services: &Services,
+    key: InboxKey,
+    message: &InboxMessage,
+) -> bool {
+    let Some(part) = message.copy.task.filter(|part| !part.is_update()) else { return false };
+    let stream = key.to_task_stream(part);
+    // The node has no task yet. An earlier one's id may have been used again.
+    let is_own_cancellation = |update: InboxMessage| {
+        update.copy.task.and_then(|part| part.get_request_send_id(update.send.latest))
+            == Some(message.send.id)
+    };
+    services.files.get_progress(message.body_number).is_pending()
+        && (backlog.task_routes.iter_cancellations(stream)).any(|key| {
+            backlog.get_unfinished(services.store(), key).is_some_and(is_own_cancellation)
+        })
+}
+
 /// A cancellation cannot wait for its claim, since the worker may be too busy to poll.
 pub(super) fn apply_cancellation(
     services: &mut Services,

@@ -157,7 +157,7 @@ fn transcript_keeps_a_file_only_until_it_is_read() {
     simulation.assert_delivered(result);
     simulation.run_for(UNREAD_RETENTION);
 
-    let reply = simulation.call_node(0, FilesCommand::ReadPart { file, index: 0 });
+    let reply = simulation.call_node(0, FilesCommand::ReadPart { file, index: 0, is_whole: true });
     assert!(matches!(reply, Reply::FilePart(bytes) if bytes.len() == 100));
     simulation.run_for(Duration::from_secs(16));
     assert_eq!(list_files(&mut simulation, 0), []);
@@ -502,4 +502,102 @@ fn received_file_is_forwarded_without_an_upload() {
     simulation.run_for(Duration::from_secs(5));
     assert_eq!(simulation.call_node::<FileStatus>(0, FilesCommand::Get(file)).sender, Some(bob.id));
     assert_eq!(simulation.history().list_handled_messages(0).len(), 1);
+}
+
+#[test]
+fn waiting_files_keep_their_order_across_a_restart() {
+    for names in [["a", "b"], ["b", "a"]] {
+        let (mut simulation, alice, bob) = start_pair();
+        simulation.node_config_mut(1).file_quota_bytes = FILE_BYTES as u64;
+        simulation.restart_host(BOB_NODE, StopKind::Graceful);
+        let earlier = simulation.send_message(&alice, &bob, build_file_payload("c", FILE_BYTES));
+        simulation.assert_delivered(earlier);
+        let requests = names.map(|name| {
+            let (_, request) =
+                simulation.open_task(&alice, &bob, build_file_payload(name, FILE_BYTES));
+            simulation.run_for(Duration::from_secs(2));
+            request
+        });
+        simulation.restart_host(BOB_NODE, StopKind::Graceful);
+
+        for (name, request) in ["c", names[0]].into_iter().zip(requests) {
+            let (file, _) = get_address(&bob, &build_file_payload(name, FILE_BYTES));
+            simulation.call_node::<FileStatus>(1, FilesCommand::Delete(file));
+            simulation.assert_delivered(request);
+        }
+    }
+}
+
+#[test]
+fn dead_letter_without_its_file_says_so_and_is_not_retried() {
+    let mut transfer = FileTransfer::start_halfway(None);
+    let simulation = &mut transfer.simulation;
+    let backup = simulation.take_backup(BOB_NODE);
+    simulation.set_consumer_mode(1, ConsumerMode::Hold);
+    simulation
+        .wait_until(|simulation| simulation.history().count_handler_runs(transfer.message) > 0);
+    simulation.restore_host(BOB_NODE, &backup);
+    assert_failed(simulation, transfer.message, FailureReason::OutcomeUnknown, true);
+
+    let dead_letter = list_dead_letters(simulation, 1).remove(0);
+    let command = InboxCommand::RetryDeadLetters(vec![dead_letter.message.key()]);
+    let result = simulation.call_node::<BatchResults<DeliveryKey>>(1, command).remove(0);
+    assert_eq!(result.unwrap_err().code, ErrorCode::InvalidState);
+    assert!(dead_letter.payload_damaged);
+}
+
+#[test]
+fn unread_file_is_kept_after_a_restored_sender_has_repeated_it() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.set_bandwidth(ALICE_HUB, BOB_HUB, BYTES_PER_SECOND);
+    let backup = simulation.take_backup(ALICE_NODE);
+    let request = SendRequest {
+        idempotency_key: Some("key".into()),
+        ..SendRequest::new(bob.address.clone(), build_file_payload("large", FILE_BYTES))
+    };
+    simulation.send_request(&alice, MessageRequest::Send(request.clone()));
+    simulation.run_for(Duration::from_secs(1));
+    simulation.restore_host(ALICE_NODE, &backup);
+    simulation.run_for(Duration::from_secs(15));
+    assert_eq!(list_files(&mut simulation, 1)[0].stored_bytes, 0);
+
+    let retry = MessageRequest::Send(SendRequest { retry: true, ..request });
+    let message = simulation.send_request(&alice, retry);
+    assert_eq!(simulation.wait_for_outcome(message).failure, None);
+    simulation.run_for(Duration::from_mins(5));
+    assert!(matches!(list_files(&mut simulation, 1)[..], [FileStatus { is_complete: true, .. }]));
+}
+
+#[test]
+#[should_panic(expected = "bug 72.8: small files exceed file_quota")]
+fn small_files_respect_the_quota() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.node_config_mut(1).file_quota_bytes = 2 * FILE_PART_BYTES as u64;
+    simulation.restart_host(BOB_NODE, StopKind::Graceful);
+    for name in ["a", "b", "c"] {
+        simulation.send_message(&alice, &bob, build_file_payload(name, FILE_PART_BYTES));
+    }
+    simulation.run_for(Duration::from_secs(5));
+    let complete_count =
+        list_files(&mut simulation, 1).iter().filter(|file| file.is_complete).count();
+    assert!(complete_count <= 2, "bug 72.8: small files exceed file_quota");
+}
+
+#[test]
+fn canceled_task_ends_the_transfer_of_its_request() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.set_bandwidth(ALICE_HUB, BOB_HUB, BYTES_PER_SECOND / 10);
+    let transmitted_bytes = count_part_bytes(&mut simulation);
+    let (task, _) = simulation.open_task(&alice, &bob, build_file_payload("in", FILE_BYTES));
+    simulation.run_for(Duration::from_secs(2));
+    let state = Some(TaskState::Canceled);
+    let update = zoweave_client::types::UpdateTaskRequest { state, ..Default::default() };
+    simulation.send_request(&alice, MessageRequest::UpdateTask(task, update));
+
+    let later = simulation.send_message(&alice, &bob, "later");
+    simulation.assert_delivered(later);
+    assert!(transmitted_bytes.get() < FILE_BYTES / 2);
+    assert_eq!(list_handled_payloads(&simulation, 1), ["later"]);
+    assert_eq!(list_files(&mut simulation, 1), []);
+    simulation.check_promises().unwrap();
 }

@@ -158,7 +158,7 @@ impl Backlog {
         let keeps_body = is_reported && has_dead_letter(services.store(), key, &message);
         self.record_outcome(services, key, &mut message, result);
         if !keeps_body {
-            services.files.mark_settled(message.body_number);
+            services.files.mark_settled(&mut services.context.io.store, message.body_number);
             self.task_results.release_body(services, key, message);
         }
     }

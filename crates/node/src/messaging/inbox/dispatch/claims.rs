@@ -13,7 +13,9 @@ use crate::messaging::inbox::logged_claims::report_claim;
 use crate::messaging::inbox::receipts::queue_receipt;
 use crate::messaging::inbox::sender_checks::{SenderStatus, check_sender};
 use crate::messaging::inbox::tables::{InboxKey, InboxMessage, State};
-use crate::messaging::inbox::task_effects::{apply_claimed_message, prepare_request};
+use crate::messaging::inbox::task_effects::{
+    apply_claimed_message, is_canceled_transfer, prepare_request,
+};
 use crate::messaging::services::Services;
 use crate::pins::SenderRejection;
 
@@ -122,6 +124,9 @@ impl Dispatcher {
         }
         if let Some(reason) = backlog.find_failure_reason(services, key, &message) {
             return backlog.fail_message(services, key, message, reason);
+        }
+        if is_canceled_transfer(backlog, services, key, &message) {
+            return backlog.fail_message(services, key, message, FailureReason::TaskEnded);
         }
         if backlog.await_file(services, key, &mut message)
             || backlog.hold_postponed_message(services, key, &mut message)
