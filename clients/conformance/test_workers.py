@@ -169,6 +169,7 @@ def test_restore_fails_a_suspended_task_instead_of_repeating_its_step(
     assert task.wait_for_result() == "peer_restored"
     assert open_task(alice_node, bob.address, "2").wait_for_result() == "2"
     assert list_attempts(bob, "approve") == [1, 1]
+    wait_until(lambda: not bob_node.call_api("GET", "/v1/inbox/queues")["items"])
 
 
 @pytest.mark.parametrize("is_canceled", [True, False])

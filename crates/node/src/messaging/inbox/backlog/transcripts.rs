@@ -228,11 +228,12 @@ impl Backlog {
 
     pub fn settle_transcripts(&mut self, services: &mut Services) {
         while let Some(stream) = self.held_updates.scheduled.pop_first() {
+            // An attach schedules only the tasks that have held updates.
+            self.resume_request(services, stream);
             if !services.is_attached(stream.agent) {
                 services.identity.prioritize_attach(stream.agent);
                 continue;
             }
-            self.resume_request(services, stream);
             let task = services.tasks.get_task(services.store(), stream.key());
             let task = task.filter(|task| TaskStream::new(stream.key(), task.peer) == stream);
             let is_complete = self.settle_read_entries(services, stream, task.as_ref())
