@@ -153,6 +153,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [independent-audit](independent-audit.md) | A black-box check, written from the docs |
 | [replaced-tests](replaced-tests.md) | An independent review of the tests that failover and the quorum log replaced |
 | [quorum-log-review](quorum-log-review.md) | An independent check of the quorum log |
+| [files-and-workers-review](files-and-workers-review.md) | An independent test of files, retries, suspended tasks and the smaller records |
 | [transcript-review](transcript-review.md) | An independent test of transcripts and of superseded mail |
 | [round-trips-review](round-trips-review.md) | An independent review of popular agents, warm links, inline syncs and the changed checks |
 | [security-review](security-review.md) | Findings of the security reviews |

@@ -24,6 +24,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [70.1](70.1-partly-marked-rollback-runs-twice.md) A majority that is partly restored and partly rolled back in place hides a node's rollback
 - [70.2](70.2-withheld-claim-blocks-reused-key.md) A stored claim under a revoked key blocks the next message with its id
 - [70.4](70.4-retry-matches-expired-import.md) A retry with a reused key fails on the imported claim of an expired message
+- [72.8](72.8-small-files-exceed-quota.md) Files of up to 256 KiB exceed `file_quota`
 
 ## Partly fixed
 
@@ -378,3 +379,10 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [60.3](60.3-drained-group-of-two-serves-nobody.md) A group that shrinks to two during a drain attaches no agent
 - [60.4](60.4-waiting-rotation-hides-restore-reason.md) A waiting rotation hides the need for `--lost-rotations`
 - [62.1](62.1-new-invitation-gets-no-tickets.md) A node with a new invitation from a drained hub gets no tickets
+- [72.1](72.1-retried-task-loses-input.md) A retried task loses its input, or takes other input for an answer
+- [72.2](72.2-concurrent-saves-replace-each-other.md) Concurrent saves to one path replace each other
+- [72.3](72.3-unread-file-is-deleted.md) An unread file is deleted, and a read one is kept
+- [72.4](72.4-dead-letter-lacks-its-file.md) A dead letter without its file is offered to a handler
+- [72.5](72.5-restart-reorders-waiting-files.md) After a restart, two files that wait for space block each other
+- [72.6](72.6-canceled-task-fetches-its-file.md) A canceled task's file is still transferred, and blocks later messages
+- [72.7](72.7-suspended-request-outlasts-recovery.md) A suspended request stays claimed after its worker's restore
