@@ -27,10 +27,24 @@ The request waits until the hub has answered every copy of the previous grant, o
 | 121 | 4,195 | 749 | 10 s | 0.41 s | 0.35 s |
 | 127 | 7,110 | 552 | 37 s | 12 s | 2.4 s |
 
+### A grant that outgrows a slow link
+
+Seed 127 passed for a while after [congestion windows](../overload.md), by chance. Its recipient takes every message, but the link between the hubs
+carries only about 38 a second. The grant doubled to 128, which occupied that link for 3.4 s. The sender's hub timed out, could store only 100, and refused the others,
+so the grant started again at 1. The congestion window did not help: it returns to its initial size after 5 s without congestion.
+
+A grant now stays the same if a `Scarce` answer arrives a second or more after it. `Scarce` alone is no signal, since a hub
+also gives it at once for a message that it stores for a busy consumer. With the parameters of seed 127 and 60 simulation seeds:
+
+| | Failures | The other pair's longest time (2.4 s alone) | Mean duplicate copies |
+|---|---|---|---|
+| Before | 27 | 6.4 s | 395 |
+| After | 0 | 4.4 s | 139 |
+
 ## Tests
 
 `refused_stream_does_not_saturate_a_slow_link` in `crates/sim/tests/scripted/messaging/resource_properties.rs`.
-`stuck_stream_of_tiny_messages_delays_no_other` in the same file has seed 127, and is expected to fail.
+`stuck_stream_of_tiny_messages_delays_no_other` in the same file runs the parameters of seed 127 with 12 simulation seeds, of which 6 failed before.
 
 ## Cost
 
@@ -40,5 +54,5 @@ Each doubling of a grant takes two round trips instead of one. Each answer to a 
 
 With slow links and disks of a few MiB, a stuck stream can delay another by seconds, or drain at a few messages a minute.
 
-Of the 196 seeds, two had a delay, of 12 s and 0.4 s, and one drained that slowly. Their causes are unknown. [Congestion windows](../overload.md) only hid them:
-seed 127 failed again within the hour, with a delay of 2.8 s. One other seed drained that slowly just before this fix, and none at 8e19ad32.
+All 196 seeds pass, but seed 127 can still add 2 s. Before congestion windows, one other seed had a delay of 0.4 s, and one drained that slowly. Their causes are unknown, so
+the changed timing may only hide them. One other seed drained that slowly just before the first fix, and none at 8e19ad32.

@@ -138,7 +138,7 @@ impl Outbox {
                 if self
                     .streams
                     .get_mut(&stream_key)
-                    .is_some_and(|stream| stream.credit.record_answer())
+                    .is_some_and(|stream| stream.credit.record_answer(now, credit))
                 {
                     self.streams.schedule(&stream_key);
                 }
@@ -169,7 +169,9 @@ impl Outbox {
             (ProbePurpose::RequestCredit { .. }, TransferAnswer::Refused(refusal)) => {
                 return self.revoke_credit(services, stream_key, refusal);
             }
-            (ProbePurpose::RequestCredit { .. }, _) => stream.credit.apply_grant(),
+            (ProbePurpose::RequestCredit { .. }, _) => {
+                stream.credit.apply_grant(services.now().monotonic)
+            }
             (_, TransferAnswer::Refused(refusal)) => {
                 return self.handle_refusal(services, key, refusal);
             }

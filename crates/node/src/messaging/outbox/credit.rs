@@ -3,6 +3,12 @@
 //! The stream then asks for credit with a probe, which has no payload. Each grant is twice the
 //! previous one, and is requested once the hub has answered that one's messages. So the path never
 //! refuses much more than it has just taken.
+//!
+//! A grant does not grow after one that the path took longer than [`CUT_THROUGH_TIMEOUT`] to carry.
+//! A larger one would only queue on a slow link, ahead of other streams' messages.
+
+use zoweave_protocol::Instant;
+use zoweave_protocol::wire::relay::{CUT_THROUGH_TIMEOUT, Credit};
 
 /// A stream that has had a grant of this size without a refusal is limited only by the link's window.
 const MAX_GRANT: u32 = 4096;
@@ -15,15 +21,22 @@ pub(super) enum StreamCredit {
         remaining_count: u32,
         unanswered_count: u32,
         last_grant: u32,
+        next_grant: u32,
+        granted_at: Instant,
     },
     Requested {
-        last_grant: u32,
+        next_grant: u32,
     },
 }
 
 impl StreamCredit {
-    pub const REVOKED: Self =
-        Self::Limited { remaining_count: 0, unanswered_count: 0, last_grant: 0 };
+    pub const REVOKED: Self = Self::Limited {
+        remaining_count: 0,
+        unanswered_count: 0,
+        last_grant: 1,
+        next_grant: 1,
+        granted_at: Instant(0),
+    };
 
     /// Takes the credit for one message, if there is any.
     pub fn try_take(&mut self) -> bool {
@@ -42,8 +55,16 @@ impl StreamCredit {
     }
 
     /// Returns whether that was the last answer which the next request awaited.
-    pub fn record_answer(&mut self) -> bool {
-        let Self::Limited { unanswered_count: count @ 1.., .. } = self else { return false };
+    pub fn record_answer(&mut self, now: Instant, credit: Credit) -> bool {
+        let Self::Limited {
+            unanswered_count: count @ 1.., last_grant, next_grant, granted_at, ..
+        } = self
+        else {
+            return false;
+        };
+        if credit == Credit::Scarce && *granted_at + CUT_THROUGH_TIMEOUT <= now {
+            *next_grant = *last_grant;
+        }
         *count -= 1;
         *count == 0
     }
@@ -57,19 +78,22 @@ impl StreamCredit {
 
     /// Returns whether the caller must send a request, because no request or copy is unanswered.
     pub fn begin_request(&mut self) -> bool {
-        let Self::Limited { last_grant, unanswered_count: 0, .. } = *self else { return false };
-        *self = Self::Requested { last_grant };
+        let Self::Limited { next_grant, unanswered_count: 0, .. } = *self else { return false };
+        *self = Self::Requested { next_grant };
         true
     }
 
     /// A refusal since the request cancels the grant.
-    pub fn apply_grant(&mut self) {
+    pub fn apply_grant(&mut self, now: Instant) {
         *self = match *self {
-            Self::Requested { last_grant: MAX_GRANT.. } => Self::Unlimited,
-            Self::Requested { last_grant } => {
-                let grant = (2 * last_grant).max(1);
-                Self::Limited { remaining_count: grant, unanswered_count: 0, last_grant: grant }
-            }
+            Self::Requested { next_grant } if next_grant > MAX_GRANT => Self::Unlimited,
+            Self::Requested { next_grant: grant } => Self::Limited {
+                remaining_count: grant,
+                unanswered_count: 0,
+                last_grant: grant,
+                next_grant: 2 * grant,
+                granted_at: now,
+            },
             other => other,
         };
     }

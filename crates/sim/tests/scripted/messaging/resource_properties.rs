@@ -24,10 +24,14 @@ struct Run {
 }
 
 impl Run {
-    fn start(seed: u64) -> Self {
+    fn start(seed: u64, simulation_seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let mut options =
-            Options { seed, hub_count: 2, node_hubs: vec![0, 1, 1], ..Options::default() };
+        let mut options = Options {
+            seed: simulation_seed,
+            hub_count: 2,
+            node_hubs: vec![0, 1, 1],
+            ..Options::default()
+        };
         let latency = Duration::from_micros(1 << rng.random_range(7..=17));
         options.timing.link_latency = latency..=latency;
         let mut simulation = Simulation::new(options);
@@ -89,8 +93,13 @@ impl Run {
 }
 
 fn check_properties(seed: u64) {
-    println!("seed {seed}");
-    let mut run = Run::start(seed);
+    check_properties_with_timing(seed, seed);
+}
+
+/// `seed` selects the capacities, rates and sizes, and `simulation_seed` the timing and the keys.
+fn check_properties_with_timing(seed: u64, simulation_seed: u64) {
+    println!("seed {seed}, simulation_seed {simulation_seed}");
+    let mut run = Run::start(seed, simulation_seed);
     let [alice, bob, flooder, stuck] =
         [(0, "alice"), (1, "bob"), (0, "flooder"), (STUCK_NODE, "stuck")]
             .map(|(node, name)| run.simulation.create_agent(node, name));
@@ -158,15 +167,10 @@ fn refused_stream_does_not_saturate_a_slow_link() {
     [36, 58, 121].into_iter().for_each(check_properties);
 }
 
+/// The delay depends on the size of the grant that is in transit, so one timing can pass by chance.
 #[test]
-#[should_panic(expected = "bug 47.1: ")]
 fn stuck_stream_of_tiny_messages_delays_no_other() {
-    let result = std::panic::catch_unwind(|| check_properties(127));
-    let message = result.err().map(|error| *error.downcast::<String>().unwrap());
-    if let Some(message) = message {
-        assert!(message.starts_with("a stuck stream raised"), "{message}");
-        panic!("bug 47.1: {message}");
-    }
+    (127..139).for_each(|simulation_seed| check_properties_with_timing(127, simulation_seed));
 }
 
 #[test]
