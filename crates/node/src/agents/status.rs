@@ -14,8 +14,10 @@ use zoweave_runtime::scheduling::{Coalescer, Cost, Job, Spacing};
 
 use super::Services;
 use super::discovery::Discovery;
+use crate::Context;
 use crate::contacts::explain_access_wait;
 use crate::identity::Agent;
+use crate::replication::DISK_STALL_TIMEOUT;
 
 /// A status visits each agent, in about 0.5 µs. So polling takes at most a tenth of the node's time.
 const STATUS_SPACING: Spacing = Spacing {
@@ -101,6 +103,17 @@ impl StatusRequests {
     }
 }
 
+/// Another replica may be active meanwhile, so a load balancer must drop a stalled one sooner.
+fn explain_stall(context: &Context) -> Option<String> {
+    match context.config.active_term {
+        Some(_) => (context.io.measure_sync_wait() >= DISK_STALL_TIMEOUT).then(|| {
+            format!("the disk or a standby has completed no sync for {DISK_STALL_TIMEOUT:?}")
+        }),
+        None => (context.io.is_disk_stalled())
+            .then(|| format!("the disk has completed no sync for {DISK_STALL_THRESHOLD:?}")),
+    }
+}
+
 impl Services<'_, '_> {
     pub(super) fn get_agent(&self, id: AgentId) -> Agent<'_> {
         self.identity.get_agent(id).expect("no agent is ever removed")
@@ -120,8 +133,8 @@ impl Services<'_, '_> {
         let access_reason = explain_access_wait(self.context);
         let default_hub = self.identity.keys.secrets.default_hub();
         let acting_primary = self.links.get_acting_primary(default_hub);
-        let is_disk_stalled = self.context.io.is_disk_stalled();
-        let is_operational = !is_disk_stalled
+        let stall_reason = explain_stall(self.context);
+        let is_operational = stall_reason.is_none()
             && self.links.get_lookup_link().is_some()
             && access_reason.is_none()
             && discovery.is_complete();
@@ -133,8 +146,6 @@ impl Services<'_, '_> {
         let serves_mail = has_state(AgentState::Attached)
             || agent_counts.keys().all(|state| *state == AgentState::Retired);
         let ready = is_operational && serves_mail && (was_ready || !has_running_login);
-        let stall_reason = is_disk_stalled
-            .then(|| format!("the disk has completed no sync for {DISK_STALL_THRESHOLD:?}"));
         let wait_reason = match (is_settled, ready) {
             (true, true) => None,
             (true, false) => Some(

@@ -19,14 +19,12 @@ use super::follower::{Follower, Standing};
 use super::membership::{Membership, POSITION};
 use super::peers::{AgentLinks, PeerFrame, Peers};
 use super::secret_mirror::SecretMirror;
-use super::{ReplicaConfig, ReplicaList};
+use super::{DISK_STALL_TIMEOUT, ReplicaConfig, ReplicaList, request_replicated_commit};
 use crate::machine::ActiveNode;
 use crate::{NodeConfig, Reply};
 
 /// How soon the standbys get what an operator has changed in the secrets directory by hand.
 const SECRET_READ_INTERVAL: Duration = Duration::from_secs(1);
-/// A replica whose own sync takes longer hands over.
-const DISK_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct Active {
     pub node: ActiveNode,
@@ -92,6 +90,11 @@ impl Active {
     /// Whether `peer` has no stream, and no revision of the register can list it.
     pub fn may_join(&self, peer: PublicKey) -> bool {
         !self.followers.contains_key(&peer)
+    }
+
+    /// Lists the other replicas that a revision of the register may list.
+    pub fn list_members(&self) -> impl Iterator<Item = PublicKey> {
+        self.followers.iter().filter(|(_, follower)| follower.is_awaited()).map(|(key, _)| *key)
     }
 
     pub fn is_disk_stalled(&self, now: Instant) -> bool {
@@ -176,6 +179,10 @@ impl Active {
     pub fn flush(&mut self, io: &mut Io<Reply>) -> bool {
         self.links.record_dials(io, |io| self.node.flush(io));
         self.advance_secret_read(io);
+        // Otherwise an idle former active replica would answer reads, even for revoked tokens.
+        if self.followers.values().any(|follower| follower.needs_commit(io.now.monotonic)) {
+            request_replicated_commit(io);
+        }
         let (updates, commit) = (self.mirror.take_updates(), io.store.last_commit() + 1);
         if io.store.has_writes() || !updates.is_empty() {
             io.store.put(&POSITION, &(), &CommitPosition { term: self.term, number: commit });

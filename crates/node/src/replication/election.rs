@@ -5,7 +5,7 @@ use zoweave_protocol::mutation::{Rule, is_removed};
 use zoweave_protocol::register::{
     ChangeKind, Member, MemberId, Register, RegisterChange, ReplicaProcess,
 };
-use zoweave_protocol::wire::replica::{CommitPosition, PeerRole};
+use zoweave_protocol::wire::replica::{CommitPosition, PeerRole, PeerStatus};
 use zoweave_protocol::{PublicKey, Timestamp};
 
 use super::ReplicaList;
@@ -25,7 +25,7 @@ pub(super) fn check_restart(
     register: &Register,
     peers: &Peers,
     own_key: PublicKey,
-    last_commit: CommitPosition,
+    last_commit: Option<CommitPosition>,
 ) -> Result<(), RestartObstacle> {
     for &Member { key, .. } in register.members.iter().filter(|member| member.key != own_key) {
         let status = (peers.get_peer(key).and_then(|peer| peer.status))
@@ -33,12 +33,59 @@ pub(super) fn check_restart(
         match status.map(|status| status.role) {
             None if is_removed(Rule::RestartAwaitsEveryMember) => {}
             None => return Err(RestartObstacle::AbsentMember(key)),
-            Some(PeerRole::Waiting { last_commit: other })
-                if other <= Some(last_commit) || is_removed(Rule::HighestCommitWins) => {}
+            Some(PeerRole::Waiting { last_commit: other, is_member })
+                if !is_member || other <= last_commit || is_removed(Rule::HighestCommitWins) => {}
             Some(_) => return Err(RestartObstacle::BetterMember(key)),
         }
     }
     Ok(())
+}
+
+/// Returns a waiting replica whose store has a later commit than `last_commit`.
+pub(super) fn find_later_store(
+    peers: &Peers,
+    last_commit: Option<CommitPosition>,
+) -> Option<PublicKey> {
+    let commits = peers.list_statuses().filter_map(|(key, status)| match status.role {
+        PeerRole::Waiting { last_commit, .. } => Some((last_commit, key)),
+        _ => None,
+    });
+    commits.max().filter(|(other, _)| *other > last_commit).map(|(_, key)| key)
+}
+
+/// Returns one of `members` that may have taken a term that the group has forgotten. `stored` is the
+/// group's value after the loss, so a status with its version is not from before that.
+///
+/// A member with a later term in its store ends this replica's term anyway. One without a store
+/// cannot tell, and one that the operator has removed is no peer.
+pub(super) fn find_possible_successor(
+    mut members: impl Iterator<Item = PublicKey>,
+    peers: &Peers,
+    stored: Option<&Register>,
+) -> Option<PublicKey> {
+    let denies_takeover = |status: PeerStatus| {
+        (status.term, status.revision) == get_version(stored)
+            && matches!(
+                status.role,
+                PeerRole::Standby | PeerRole::Waiting { last_commit: Some(_), .. }
+            )
+    };
+    members.find(|key| {
+        peers.get_peer(*key).is_some_and(|peer| !peer.status.is_some_and(denies_takeover))
+    })
+}
+
+/// Returns the highest term and revision that `status` shows.
+pub(super) fn get_known_version(status: PeerStatus) -> (u64, u64) {
+    let store_term = match status.role {
+        PeerRole::Waiting { last_commit: Some(commit), .. } => commit.term,
+        _ => 0,
+    };
+    (status.term, status.revision).max((store_term, 0))
+}
+
+pub(super) fn get_version(register: Option<&Register>) -> (u64, u64) {
+    register.map_or((0, 0), |register| (register.term, register.revision))
 }
 
 /// Returns a change that makes `process` the only member, whatever the register says.
@@ -52,7 +99,7 @@ pub(super) fn build_replacement(
     (process, member_id): (ReplicaProcess, MemberId),
     list: &ReplicaList,
 ) -> RegisterChange {
-    let stored_version = stored.map_or((0, 0), |register| (register.term, register.revision));
+    let stored_version = get_version(stored);
     let floor = if stored_version < latest_known { now.0 } else { 0 };
     let advance = |stored: u64, known: u64| stored.max(known).saturating_add(1).max(floor);
     let register = Register {

@@ -106,6 +106,13 @@ impl Follower {
         records.find_map(|record| record.commit).map_or(CommitNumber::MAX, |commit| commit - 1)
     }
 
+    /// Whether it may have taken over, although no commit waits for it.
+    pub fn needs_commit(&self, now: Instant) -> bool {
+        self.is_awaited()
+            && !self.is_responsive(now)
+            && self.unacknowledged.iter().all(|record| record.commit.is_none())
+    }
+
     pub fn is_awaited(&self) -> bool {
         matches!(self.standing, Standing::Awaited { .. })
     }
@@ -139,8 +146,7 @@ impl Follower {
 
     /// Advances `standing`. `unlisted_revision` is the confirmed revision, unless that lists this replica.
     pub fn update_standing(&mut self, now: Instant, unlisted_revision: Option<u64>) {
-        let is_responsive =
-            self.link.is_some() && self.get_suspicion_time().is_none_or(|time| now < time);
+        let is_responsive = self.is_responsive(now);
         match &mut self.standing {
             Standing::Outside { admission_time } => {
                 let has_copy =
@@ -208,6 +214,10 @@ impl Follower {
         let is_trusted = matches!(self.standing, Standing::Awaited { is_suspected: false, .. });
         let suspicion_time = self.get_suspicion_time().filter(|_| is_trusted);
         suspicion_time.into_iter().chain([self.last_sent_at + HEARTBEAT_INTERVAL]).min()
+    }
+
+    fn is_responsive(&self, now: Instant) -> bool {
+        self.link.is_some() && self.get_suspicion_time().is_none_or(|time| now < time)
     }
 
     fn can_copy_rows(&self) -> bool {

@@ -33,6 +33,11 @@ impl Membership {
         }
     }
 
+    /// Returns the last commit of a store that has all its rows.
+    pub fn load_last_commit(store: &Store) -> Option<CommitPosition> {
+        store.get(&POSITION, &()).filter(|_| Self::load(store) != Some(Self::Copying))
+    }
+
     pub fn save(self, store: &mut Store) {
         RESTORE_MARK.clear(store);
         store.put(&MEMBERSHIP, &(), &self);

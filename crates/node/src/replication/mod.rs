@@ -36,6 +36,8 @@ use crate::{Command, NodeConfig, Reply};
 const SUSPICION_TIMEOUT: Duration = Duration::from_millis(400);
 /// The longest that the active replica sends nothing to a standby.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// A replica whose own sync takes longer hands over, and one whose commits do is not ready.
+pub(crate) const DISK_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Holds agents' keys, outbox and inbox, or a standby's copy of them. [`Machine`] gives the call order.
 pub struct Node(Mode);

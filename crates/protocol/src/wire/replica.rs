@@ -37,10 +37,12 @@ pub struct PeerStatus {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PeerRole {
-    /// It has followed no stream since its start. `last_commit` is absent unless its store belongs
-    /// to a member of the set, and was not restored.
+    /// It has followed no stream since its start.
     Waiting {
+        /// Absent unless its store is a whole copy.
         last_commit: Option<CommitPosition>,
+        /// Whether that store belongs to a member of the set, and was not restored.
+        is_member: bool,
     },
     Joining,
     Standby,

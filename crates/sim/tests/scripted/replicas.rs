@@ -12,8 +12,8 @@ use zoweave_protocol::mutation::{Rule, assert_rule_is_needed};
 use zoweave_protocol::wire::{RegisterFrame, ReplicaFrame, SessionFrame};
 use zoweave_protocol::{AlertKind, Frame};
 use zoweave_sim::{
-    Agent, ConsumerMode, FrameAction, Host, MessageIndex, MessageRequest, Observation, Options,
-    Simulation, StopKind,
+    Agent, Backup, ConsumerMode, FrameAction, Host, MessageIndex, MessageRequest, Observation,
+    Options, Simulation, StopKind,
 };
 
 const MAIN: usize = 0;
@@ -72,6 +72,26 @@ impl Fixture {
         self.simulation.start_stopped_hosts();
         self.simulation.run_for(Duration::from_secs(60));
         self.simulation.check_replicas().is_ok() && self.simulation.check_promises().is_ok()
+    }
+
+    /// Makes `STANDBY` the active replica. Unlike `MAIN`, its index always names one process.
+    fn swap_roles(&mut self) {
+        self.simulation.restart_host(Host::Node(MAIN), StopKind::Kill);
+        self.simulation.wait_for_replicas();
+        assert_eq!(self.simulation.find_active_replica(MAIN), Some(STANDBY));
+    }
+
+    fn get_term(&self, replica: usize) -> u64 {
+        self.simulation.get_replica_state(replica).unwrap().term
+    }
+
+    #[track_caller]
+    fn assert_promotion_is_refused(&mut self, replica: usize, expected: &str) {
+        let reply = self.simulation.call_node(replica, ReplicaCommand::Promote);
+        assert!(
+            matches!(&reply, Reply::Error(error) if error.message.contains(expected)),
+            "{reply:?}"
+        );
     }
 
     fn kill_replicas(&mut self) {
@@ -206,6 +226,82 @@ fn active_replica_rewrites_a_register_that_its_group_has_lost() {
     fixture.simulation.wipe_replica(MAIN);
     fixture.exchange_messages();
     assert_eq!(fixture.list_node_alerts(), [AlertKind::Takeover]);
+}
+
+#[test]
+fn former_active_replica_does_not_rewrite_a_lost_register() {
+    let mut fixture = Fixture::start();
+    fixture.swap_roles();
+    let term = fixture.get_term(STANDBY);
+    fixture.simulation.isolate_host(Host::Node(STANDBY));
+    fixture.exchange_messages();
+    fixture.simulation.run_for(Duration::from_mins(1));
+    fixture.simulation.stop_host(Host::Node(MAIN), StopKind::Kill);
+    fixture.simulation.lose_session_log(0);
+    fixture.simulation.heal_partitions();
+    fixture.simulation.run_for(Duration::from_mins(1));
+
+    assert_eq!(fixture.get_term(STANDBY), term);
+    let reason = fixture.simulation.get_replication_status(STANDBY).wait_reason.unwrap();
+    assert!(reason.contains("replica0 may have taken over"), "{reason}");
+    fixture.simulation.start_host(Host::Node(MAIN));
+    fixture.simulation.run_for(SETTLE_TIME);
+    assert_eq!(fixture.simulation.find_active_replica(MAIN), None);
+    fixture.assert_promotion_is_refused(STANDBY, "replica0 has later commits");
+}
+
+#[test]
+fn rewrite_of_a_lost_register_continues_once_a_restarted_member_answers() {
+    let mut fixture = Fixture::start();
+    fixture.simulation.filter_frames(FrameAction::Drop, |_, _, frame| {
+        matches!(frame, Frame::Register(RegisterFrame::Request { change: Some(_), .. }))
+    });
+    fixture.simulation.stop_host(Host::Node(STANDBY), StopKind::Kill);
+    fixture.simulation.lose_session_log(0);
+    fixture.simulation.run_for(Duration::from_mins(1));
+    fixture.simulation.clear_frame_filter();
+    fixture.simulation.run_for(SETTLE_TIME);
+    assert_eq!(fixture.get_term(MAIN), 1);
+
+    fixture.simulation.start_host(Host::Node(STANDBY));
+    fixture.simulation.wait_for_replicas();
+    fixture.exchange_messages();
+    assert_eq!(fixture.list_node_alerts(), []);
+}
+
+/// Otherwise it would refuse every client that has seen a forgotten term.
+#[test]
+fn empty_replica_is_promoted_only_after_a_restore_and_above_every_forgotten_term() {
+    let mut fixture = Fixture::start();
+    fixture.swap_roles();
+    let term = fixture.get_term(STANDBY);
+    fixture.kill_replicas();
+    fixture.simulation.lose_session_log(0);
+    fixture.simulation.wipe_replica(STANDBY);
+    fixture.simulation.start_host(Host::Node(STANDBY));
+    fixture.simulation.run_for(Duration::from_secs(30));
+    fixture.assert_promotion_is_refused(STANDBY, "no whole copy");
+
+    fixture.simulation.roll_back_replica(STANDBY, &Backup::default().with_restore_mark());
+    fixture.simulation.start_host(Host::Node(STANDBY));
+    fixture.simulation.run_for(SETTLE_TIME);
+    let _: Reply = fixture.simulation.call_node(STANDBY, ReplicaCommand::Promote);
+    assert!(fixture.get_term(STANDBY) > term);
+}
+
+#[test]
+fn idle_former_active_replica_is_not_ready() {
+    let mut fixture = Fixture::start();
+    fixture.swap_roles();
+    let simulation = &mut fixture.simulation;
+    simulation.run_for(Duration::from_secs(20));
+    assert!(simulation.get_node_status(STANDBY).ready);
+    simulation.isolate_host(Host::Node(STANDBY));
+    simulation.run_for(Duration::from_secs(3));
+
+    assert_eq!(simulation.find_active_replica(MAIN), Some(MAIN));
+    let status = simulation.get_node_status(STANDBY);
+    assert!(!status.ready && status.wait_reason.unwrap().contains("standby"));
 }
 
 /// The one case in which a commit is lost: no process of the set runs, and no disk has it.

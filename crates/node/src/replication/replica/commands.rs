@@ -113,7 +113,7 @@ impl Replica {
     }
 
     fn handle_command(&mut self, io: &mut Io<Reply>, request: RequestId, command: ReplicaCommand) {
-        let refuse = |message| ApiError::new(ErrorCode::InvalidState, message).into();
+        let refuse = |message: &str| ApiError::new(ErrorCode::InvalidState, message).into();
         let reply = match (command, &mut self.role) {
             (ReplicaCommand::GetStatus, _) => self.build_replication_status().into(),
             (ReplicaCommand::Reload, Role::Active(active)) => {
@@ -124,9 +124,19 @@ impl Replica {
                 election::build_already_active_error().into()
             }
             (ReplicaCommand::Promote, _)
-                if Membership::load(&io.store) == Some(Membership::Copying) =>
+                if io.store.is_unused()
+                    || Membership::load(&io.store) == Some(Membership::Copying) =>
             {
                 refuse(INCOMPLETE_STORE)
+            }
+            (ReplicaCommand::Promote, _)
+                if let last_commit = Membership::load_last_commit(&io.store)
+                    && let Some(key) = election::find_later_store(&self.peers, last_commit) =>
+            {
+                let name = self.format_name(key);
+                refuse(&format!(
+                    "replica {name} has later commits; promote that one, or stop it to discard them"
+                ))
             }
             (ReplicaCommand::Promote, _) if self.promotion.is_some() => {
                 refuse("an earlier command to take over is still waiting for the hub")
@@ -152,6 +162,16 @@ impl Replica {
             refusal.map(|refusal| format!("the hub refuses: {}", self.format_refusal(refusal)));
         match &self.role {
             Role::Following(receiver) if receiver.link.is_some() => return None,
+            Role::Active(_)
+                if self.is_register_lost
+                    && let Some(key) = self.find_possible_successor() =>
+            {
+                return Some(format!(
+                    "the hub has lost its record of the replicas, and replica {} may have taken \
+                     over before that, so start it; {PROMOTION_HINT}",
+                    self.format_name(key)
+                ));
+            }
             Role::Active(_) => return refusal,
             _ if !self.has_read_register => {
                 let cause = self.client.last_error().unwrap_or("it has not answered");
@@ -211,8 +231,9 @@ impl Replica {
 
 const PROMOTION_HINT: &str =
     "if no replica with them can return, see docs/runbooks/replicas.md#no-replica-takes-over";
-const INCOMPLETE_STORE: &str = "this replica has an unfinished copy of the store; stop it, restore \
-                                data/replaced or a backup with `zoweave node restore`, and start it again";
+const INCOMPLETE_STORE: &str = "this replica has no whole copy of the store; promote another, or stop \
+                                it, restore data/replaced or a backup with `zoweave node restore`, and \
+                                start it again";
 
 fn convert_role(role: PeerRole) -> ReplicaRole {
     match role {

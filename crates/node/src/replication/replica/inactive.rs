@@ -27,6 +27,14 @@ impl Replica {
         if self.is_stopping || is_installing {
             return;
         }
+        // No standby joins before the mark is cleared, so a rollback has brought this one back.
+        let has_other_member = |register: &Register| {
+            register.members.iter().any(|member| member.key != self.get_own_key())
+        };
+        if self.is_founder && self.client.register().is_some_and(has_other_member) {
+            self.clear_founder_mark();
+            self.is_founder = false;
+        }
         match self.get_current_register().cloned() {
             Some(register) if register.active == self.client.process() => {
                 self.activate(io, &register)

@@ -27,7 +27,7 @@ use zoweave_runtime::store::disk::FORMAT_VERSION;
 use zoweave_runtime::{RequestId, Store};
 
 use super::active::Active;
-use super::membership::{Membership, POSITION};
+use super::membership::Membership;
 use super::peers::{PeerFrame, Peers};
 use super::receiver::Receiver;
 use super::{
@@ -78,7 +78,7 @@ enum Role {
     /// The store is as the process found it.
     Waiting {
         member_id: Option<MemberId>,
-        last_commit: CommitPosition,
+        last_commit: Option<CommitPosition>,
     },
     Following(Box<Receiver>),
     Active(Box<Active>),
@@ -96,7 +96,7 @@ impl Replica {
             },
             io,
         );
-        let last_commit = io.store.get(&POSITION, &()).unwrap_or_default();
+        let last_commit = Membership::load_last_commit(&io.store);
         let mut replica = Self {
             register_id: config.keys.register_id(),
             list: config.list.clone(),
@@ -105,7 +105,7 @@ impl Replica {
             client,
             has_read_register: false,
             is_register_lost: false,
-            latest_known: (last_commit.term, 0),
+            latest_known: (last_commit.unwrap_or_default().term, 0),
             previous_active: None,
             last_refusal: None,
             is_founder: config.secrets.has_founder_mark(),
@@ -162,7 +162,8 @@ impl Replica {
         self.discount_own_pause(now);
         self.run_due_maintenance(io);
         self.handle_register_events(io);
-        let versions = self.peers.list_statuses().map(|(_, status)| (status.term, status.revision));
+        let versions =
+            self.peers.list_statuses().map(|(_, status)| election::get_known_version(status));
         self.latest_known = versions.fold(self.latest_known, Ord::max);
         if !matches!(self.role, Role::Active(_)) {
             self.flush_inactive(io);
@@ -317,8 +318,9 @@ impl Replica {
         kind: ChangeKind,
         member_id: MemberId,
     ) -> RegisterChange {
-        let (history, member) =
-            ((self.latest_known, io.now.wall), (self.client.process(), member_id));
+        // Any replica but the founder was added to a register, even if it knows no term of it.
+        let latest_known = self.latest_known.max((u64::from(!self.is_founder), 0));
+        let (history, member) = ((latest_known, io.now.wall), (self.client.process(), member_id));
         election::build_replacement(kind, self.client.register(), history, member, &self.list)
     }
 
@@ -354,7 +356,7 @@ impl Replica {
             self.exit = Some(StoreDisposal::Reuse);
         } else if let Some(change) = change {
             self.client.compare_and_set(change);
-        } else if self.is_register_lost && may_request {
+        } else if self.is_register_lost && may_request && self.find_possible_successor().is_none() {
             tracing::warn!("the group has lost the register of this node; rewriting it");
             let change = self.build_replacement(io, ChangeKind::Rewrite, member_id);
             if let Role::Active(active) = &mut self.role {
@@ -363,11 +365,25 @@ impl Replica {
             self.client.compare_and_set(change);
         }
         if self.is_founder && io.is_synced(first_commit) {
-            let result = self.config.secrets.clear_founder_mark();
-            self.is_founder =
-                result.inspect_err(|error| tracing::warn!(%error, "no standby can join")).is_err();
+            self.is_founder = !self.clear_founder_mark();
         }
         self.answer_reloads(io);
+    }
+
+    /// Returns whether that has succeeded.
+    fn clear_founder_mark(&self) -> bool {
+        let result = self.config.secrets.clear_founder_mark();
+        result.inspect_err(|error| tracing::warn!(%error, "cannot clear the founder mark")).is_ok()
+    }
+
+    /// Returns a member that keeps this active replica from rewriting a lost register.
+    fn find_possible_successor(&self) -> Option<PublicKey> {
+        let Role::Active(active) = &self.role else { return None };
+        election::find_possible_successor(
+            active.list_members(),
+            &self.peers,
+            self.client.register(),
+        )
     }
 
     fn build_probe_answer(&self, now: Instant) -> ProbeAnswer {
@@ -382,13 +398,12 @@ impl Replica {
 
     fn build_status(&self, peer: PublicKey, now: Instant) -> PeerStatus {
         let register = self.client.register();
-        let (mut term, revision) =
-            register.map_or((0, 0), |register| (register.term, register.revision));
+        let (mut term, revision) = election::get_version(register);
         let listed_id = register.and_then(|register| register.get_member_id(self.get_own_key()));
         let role = match &self.role {
             &Role::Waiting { member_id, last_commit } => {
                 let is_member = member_id.is_some() && member_id == listed_id;
-                PeerRole::Waiting { last_commit: is_member.then_some(last_commit) }
+                PeerRole::Waiting { last_commit, is_member }
             }
             Role::Following(receiver) if receiver.is_complete => PeerRole::Standby,
             Role::Following(_) => PeerRole::Joining,
