@@ -69,6 +69,10 @@ impl ReplicaSet {
         })
     }
 
+    pub fn has_several(&self) -> bool {
+        self.replicas.len() > 1
+    }
+
     pub fn get_replica(&self, index: usize) -> &Replica {
         &self.replicas[index]
     }
@@ -83,7 +87,7 @@ impl ReplicaSet {
         is_read_only: bool,
         call: impl Fn(usize) -> F,
     ) -> Result<T> {
-        let has_replicas = self.replicas.len() > 1;
+        let has_replicas = self.has_several();
         let mut deadline = None;
         loop {
             let index =
@@ -115,7 +119,7 @@ impl ReplicaSet {
             async { selection.wait_for(|selection| selection.index != index).await.is_ok() };
         tokio::select! {
             biased;
-            _ = switch, if self.replicas.len() > 1 => {
+            _ = switch, if self.has_several() => {
                 let url = self.replicas[index].url.clone();
                 Err(Error::Transport { url, cause: "another replica is active".into() })
             }

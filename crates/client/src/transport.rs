@@ -142,6 +142,11 @@ impl Client {
         .await
     }
 
+    /// Whether the client has several URLs.
+    pub fn has_replicas(&self) -> bool {
+        self.0.replicas.has_several()
+    }
+
     /// Returns the URL of the replica that gets the calls.
     pub fn url(&self) -> &str {
         self.0.replicas.get_current_url()

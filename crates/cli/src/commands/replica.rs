@@ -85,10 +85,10 @@ impl ReplicaCommand {
 }
 
 /// Fails if the node has replicas and `directory` is not the running active one's. Any other
-/// replica's changes of its secrets would be overwritten.
-pub async fn require_active_replica(directory: &NodeDirectory) -> Result<()> {
+/// replica's changes of its secrets would be overwritten. Returns the term, if there is one.
+pub async fn require_active_replica(directory: &NodeDirectory) -> Result<Option<u64>> {
     if !directory.has_replicas()? || directory.awaits_first_term() {
-        return Ok(());
+        return Ok(None);
     }
     let status = (read_status(directory, None).await)
         .context("the node has standbys, so this command needs its running active replica")?;
@@ -96,13 +96,14 @@ pub async fn require_active_replica(directory: &NodeDirectory) -> Result<()> {
     let remedy =
         active.map_or("none is active".to_owned(), |replica| format!("that is {}", replica.name));
     ensure!(status.role == ReplicaRole::Active, "run this command at the active replica; {remedy}");
-    Ok(())
+    Ok(Some(status.term))
 }
 
 /// Returns once the standbys, if the node has any, have the changes of its secrets directory.
-pub async fn replicate_secrets(directory: &NodeDirectory) -> Result<()> {
+/// `term` is the result of [`require_active_replica`] before those changes.
+pub async fn replicate_secrets(directory: &NodeDirectory, term: Option<u64>) -> Result<()> {
     if directory.has_replicas()? && !directory.awaits_first_term() {
-        reload_replicas(directory).await.context(
+        reload_replicas(directory, term).await.context(
             "the change is made here, but the standbys may lack it; check it at the active replica",
         )?;
     }
@@ -128,14 +129,14 @@ pub fn format_replicas(status: &ReplicationStatus) -> String {
 async fn add_replica(arguments: AddArguments, output: Output) -> Result<()> {
     let AddArguments { directory, new_directory, name, address, own_address, listen } = arguments;
     let directory = NodeDirectory::load(&directory)?;
-    require_active_replica(&directory).await?;
+    let term = require_active_replica(&directory).await?;
     let is_running = lock_store(&directory.common.data_directory).is_err();
     let listen = listen.unwrap_or(directory.listen);
     let replica = NewReplica { directory: &new_directory, name: name.clone(), address, listen };
     directory.add_replica(replica, own_address)?;
     // A stopped node reads the list at its start.
     if is_running {
-        reload_replicas(&directory).await.with_context(|| {
+        reload_replicas(&directory, term).await.with_context(|| {
             format!("{name} is added, but the node has not confirmed that; see `zoweave node replica list`")
         })?;
     }
@@ -151,12 +152,14 @@ async fn add_replica(arguments: AddArguments, output: Output) -> Result<()> {
 
 async fn remove_replica(directory: &NodeDirectory, name: Name, output: Output) -> Result<()> {
     ensure!(directory.has_replicas()?, "the node has no standbys");
-    require_active_replica(directory).await?;
+    let term = require_active_replica(directory).await?;
     let replica_count = directory.remove_replica(&name)?;
-    reload_replicas(directory).await.context("the removal is not confirmed; repeat the command")?;
+    reload_replicas(directory, term)
+        .await
+        .context("the removal is not confirmed; repeat the command")?;
     if replica_count == 1 {
         directory.end_replication()?;
-        reload_replicas(directory).await?;
+        reload_replicas(directory, None).await?;
     }
     let text =
         format!("Removed {name}. Delete its directory, which has the node's secrets and mail.");
@@ -184,7 +187,9 @@ pub async fn read_status(
 }
 
 /// The node is unavailable while it restarts with or without replicas.
-async fn reload_replicas(directory: &NodeDirectory) -> Result<()> {
+///
+/// It fails in another term than `term`, since the replica may have got another's secrets in between.
+async fn reload_replicas(directory: &NodeDirectory, term: Option<u64>) -> Result<()> {
     let (client, mut last_error) = (directory.create_client()?, None);
     let repeat_call = async {
         loop {
@@ -192,13 +197,20 @@ async fn reload_replicas(directory: &NodeDirectory) -> Result<()> {
                 Err(error) if error.code().is_some_and(|code| code.is_transient()) => {
                     last_error = Some(error)
                 }
-                result => return result.map(drop),
+                result => return result,
             }
             tokio::time::sleep(RETRY_DELAY).await;
         }
     };
     match tokio::time::timeout(CHANGE_TIMEOUT, repeat_call).await {
-        Ok(result) => Ok(result?),
+        Ok(result) => {
+            let current_term = result?.term;
+            ensure!(
+                term.is_none_or(|term| term == current_term),
+                "a replica has taken over meanwhile, and term {current_term} may lack the change"
+            );
+            Ok(())
+        }
         Err(_) => {
             Err(last_error
                 .map_or_else(|| anyhow!("no answer within {CHANGE_TIMEOUT:?}"), Into::into))

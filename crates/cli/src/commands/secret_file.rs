@@ -68,9 +68,7 @@ impl SecretArguments {
 impl ExportArguments {
     pub async fn run(self, output: Output) -> Result<()> {
         let directory = NodeDirectory::load(&self.directory)?;
-        if self.remove {
-            require_active_replica(&directory).await?;
-        }
+        let term = if self.remove { require_active_replica(&directory).await? } else { None };
         let load_source = || SecretFile::load(&directory.rotation_secret_path(), None);
         load_source()?;
         let passphrase = self.encrypt.then(|| self.read_new_passphrase()).transpose()?;
@@ -84,7 +82,7 @@ impl ExportArguments {
             keyring
                 .remove_secrets(&export.secrets)
                 .context("cannot remove the node's secret; export it again, to a new file")?;
-            replicate_secrets(&directory).await?;
+            replicate_secrets(&directory, term).await?;
             text += " The node no longer has it, so back that file up.";
         }
         output

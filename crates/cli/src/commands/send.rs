@@ -79,13 +79,21 @@ impl SendCommand {
         }
 
         let mut outcome = match &file {
-            Some(file) => {
-                let id = show_progress(agent.submit_file(request, file), get_progress).await?;
+            None if !client.has_replicas() => {
+                client.send_message(&from, &request, Duration::ZERO).await?
+            }
+            // The agent repeats the send under one idempotency key, so it survives a takeover.
+            file => {
+                let id = match file {
+                    Some(file) => {
+                        show_progress(agent.submit_file(request, file), get_progress).await?
+                    }
+                    None => agent.submit(request).await?,
+                };
                 let outcome = Outcome::pending(agent.get_message_key(id));
                 // A repeated idempotency key can have a final outcome.
                 client.get_message(&from, id).await.map_or(outcome, |info| info.outcome)
             }
-            None => client.send_message(&from, &request, Duration::ZERO).await?,
         };
         if self.wait {
             let id = outcome.id;

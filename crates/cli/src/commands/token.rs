@@ -50,13 +50,11 @@ impl TokenArguments {
             return output.print(&infos, format_rows(["NAME", "AGENT"], rows));
         }
         let is_change = self.revoke.is_some() || self.create.is_some() || self.reset;
-        if is_change {
-            require_active_replica(&directory).await?;
-        }
+        let term = if is_change { require_active_replica(&directory).await? } else { None };
         if let Some(name) = self.revoke {
             tokens.revoke_token(name.clone())?;
             announce_revocation(&directory).await?;
-            replicate_secrets(&directory).await?;
+            replicate_secrets(&directory, term).await?;
             return output.print(&json!({ "revoked": name }), format_args!("Revoked {name}."));
         }
         let token = match self.create {
@@ -68,7 +66,7 @@ impl TokenArguments {
             announce_revocation(&directory).await?;
         }
         if is_change {
-            replicate_secrets(&directory).await?;
+            replicate_secrets(&directory, term).await?;
         }
         let url = format_local_url(directory.listen);
         let [quoted_url, quoted_token] = [&url, &token].map(|word| quote_shell_word(word));

@@ -1,7 +1,10 @@
 //! A node with standbys, as docs/runbooks/replicas.md operates it.
 
+use std::io::{Read, Write};
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
+use tokio::task::block_in_place;
 use zoweave::local::{LocalNode, ReservedPorts};
 use zoweave_client::types::{ErrorCode, ReplicaRole};
 use zoweave_client::{Agent, Client};
@@ -68,7 +71,7 @@ impl ReplicatedNode {
     }
 
     fn run_command(&self, arguments: &str) -> String {
-        tokio::task::block_in_place(|| run_command(self.federation.path(), arguments))
+        block_in_place(|| run_command(self.federation.path(), arguments))
     }
 
     fn assert_command_fails(&self, arguments: &str, expected_message: &str) {
@@ -253,7 +256,6 @@ async fn tokens_and_secrets_follow_the_active_replica() {
 async fn only_the_active_replica_of_the_latest_term_takes_calls() {
     let node = ReplicatedNode::start(1).await;
     let fetch_response = |index: usize, path: &str, header: &str| {
-        use std::io::{Read, Write};
         let address = node.list_replicas().nth(index).unwrap().directory.listen;
         let (mut socket, mut response) =
             (std::net::TcpStream::connect(address).unwrap(), String::new());
@@ -346,4 +348,83 @@ async fn backup_of_a_standby_restores_the_node_unless_its_copy_is_missing() {
 
     node.run_command("node status standby-1 --wait");
     deliver_text(&node.bob, &node.alice, "restored").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rolled_back_founder_mark_forces_no_term() {
+    let mut node = ReplicatedNode::start(1).await;
+    node.get_replica(0).process.kill().await.unwrap();
+    node.wait_for_active_replica(&[1]).await;
+    submit_text(&node.alice, &node.alice, "only at standby-1").await;
+    node.get_replica(1).process.kill().await.unwrap();
+    // A snapshot from between `replica add` and the next start has this file.
+    std::fs::write(node.federation.path().join("node-0/secrets/replica.founder"), "").unwrap();
+
+    node.get_replica(0).process.start().unwrap();
+    node.wait_for_reason(0, "the latest commits are at standby-1").await;
+    node.assert_command_fails("node token node-0 --create lost", "none is active");
+    node.start_and_synchronize(1).await;
+    assert_eq!(receive_text(&mut start_consumer(&node.alice)).await, "only at standby-1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn outdated_replica_is_not_promoted_beside_a_restarted_member() {
+    let mut node = ReplicatedNode::start(2).await;
+    node.get_replica(2).process.kill().await.unwrap();
+    deliver_text(&node.bob, &node.alice, "not at standby-2").await;
+    node.list_replicas().take(2).for_each(|replica| replica.process.pause().unwrap());
+    for index in [0, 1] {
+        node.get_replica(index).process.kill().await.unwrap();
+    }
+    for index in [0, 2] {
+        node.get_replica(index).process.start().unwrap();
+    }
+    let client = node.get_replica(2).client.clone();
+    wait_until(async || Ok(client.get_replicas().await?.replicas[0].role.is_some())).await;
+
+    node.assert_command_fails("node replica promote standby-2", "main has later commits");
+    node.run_command("node replica promote node-0");
+}
+
+/// A replica that was a standby in between has replaced its secrets with another's.
+#[tokio::test(flavor = "multi_thread")]
+async fn change_of_the_secrets_is_not_confirmed_in_a_later_term() {
+    let mut node = ReplicatedNode::start(1).await;
+    let path = node.federation.path().to_owned();
+    assert!(Command::new("mkfifo").arg(path.join("pipe")).status().unwrap().success());
+    let arguments = "node export-secret node-0 exported --remove --encrypt --passphrase-file pipe";
+    let command = build_command(&path, arguments).stderr(Stdio::piped()).spawn().unwrap();
+    let mut pipe = block_in_place(|| std::fs::File::create(path.join("pipe")).unwrap());
+    for index in [0, 1] {
+        node.get_replica(index).process.kill().await.unwrap();
+        node.start_and_synchronize(index).await;
+    }
+
+    pipe.write_all(b"a passphrase of sufficient length").unwrap();
+    drop(pipe);
+    let output = block_in_place(|| command.wait_with_output().unwrap());
+    assert!(String::from_utf8_lossy(&output.stderr).contains("has taken over"), "{output:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn send_command_continues_after_a_takeover() {
+    let mut node = ReplicatedNode::start(1).await;
+    let urls = Vec::from_iter(node.list_replicas().map(|replica| replica.client.url())).join(",");
+    let arguments = format!("send --url {urls} --from alice {} once", node.bob.address());
+    let mut command = build_command(node.federation.path(), &arguments);
+    command.env("ZOWEAVE_TOKEN", node.run_command("node token node-0"));
+    // Without the hubs, the send waits for the paused standby.
+    node.federation.hubs.iter().for_each(|hub| hub.process.pause().unwrap());
+    node.get_replica(1).process.pause().unwrap();
+    let command = command.stderr(Stdio::piped()).spawn().unwrap();
+    tokio::time::sleep(Duration::from_millis(300)).await;
+
+    node.get_replica(0).process.kill().await.unwrap();
+    node.federation.hubs.iter().for_each(|hub| hub.process.resume().unwrap());
+    node.get_replica(1).process.resume().unwrap();
+    node.get_replica(0).process.start().unwrap();
+
+    let output = block_in_place(|| command.wait_with_output().unwrap());
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(receive_text(&mut start_consumer(&node.bob)).await, "once");
 }
