@@ -99,6 +99,10 @@ impl ReplicaSet {
             let had_no_effect = match &error {
                 Error::Transport { .. } => is_read_only,
                 Error::Connect { .. } => true,
+                // A replica answers so if its term ends during the call.
+                error if is_read_only && error.code() == Some(ErrorCode::Unavailable) => {
+                    self.probe_replica(index).await.is_none()
+                }
                 error => error.code() == Some(ErrorCode::NotActive),
             };
             if !had_no_effect || Instant::now() >= start_deadline(&mut deadline) {
