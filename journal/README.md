@@ -71,6 +71,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [acting-primaries](acting-primaries.md) | A cosigner as the primary |
 | [node-failover](node-failover.md) | How a node follows its group's primary |
 | [standby-nodes](standby-nodes.md) | Replicating a node, and a fork that held outputs did not prevent |
+| [replicas-review](replicas-review.md) | An independent attempt to break standby nodes |
 | [view-change-time](view-change-time.md) | How long a failover takes |
 | [slow-hubs](slow-hubs.md) | A failover in 0.4 s, replacing a slow primary, and draining a hub |
 | [unnoticed-restore](unnoticed-restore.md) | Links and logins after a view change |

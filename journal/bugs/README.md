@@ -379,6 +379,13 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [60.3](60.3-drained-group-of-two-serves-nobody.md) A group that shrinks to two during a drain attaches no agent
 - [60.4](60.4-waiting-rotation-hides-restore-reason.md) A waiting rotation hides the need for `--lost-rotations`
 - [62.1](62.1-new-invitation-gets-no-tickets.md) A node with a new invitation from a drained hub gets no tickets
+- [71.1](71.1-former-active-rewrites-register.md) A former active replica rewrites a lost register
+- [71.2](71.2-founder-mark-forces-term.md) A rolled-back founder mark forces a term
+- [71.3](71.3-promotion-discards-later-store.md) `promote` accepts an empty or outdated replica beside a current one
+- [71.4](71.4-promotion-repeats-term.md) A promotion after a group restore starts again at term 1
+- [71.5](71.5-former-active-stays-ready.md) An idle former active replica stays ready and accepts revoked tokens
+- [71.6](71.6-token-command-confirms-lost-change.md) A token command confirms a change that a takeover has dropped
+- [71.7](71.7-send-command-fails-in-takeover.md) `zoweave send` fails during a takeover
 - [72.1](72.1-retried-task-loses-input.md) A retried task loses its input, or takes other input for an answer
 - [72.2](72.2-concurrent-saves-replace-each-other.md) Concurrent saves to one path replace each other
 - [72.3](72.3-unread-file-is-deleted.md) An unread file is deleted, and a read one is kept
