@@ -43,7 +43,7 @@ After the fixes, 1,500 simulator seeds with replicas pass.
 |---|---|
 | The copy has no snapshot. | No fault found. Rows and commits share one ordered stream, and the ledger's accounts are rows. |
 | A removed standby returns without a copy. | No fault found. Its stream has no gap, and its old request fails on the revision. |
-| A replica sets its store aside before the copy, and not after. | One flipped bit in rows that the active replica had not read ended it as soon as a restarted standby copied them, and again at each of three restarts. The standby had left the set, so nobody took over. Its intact store was in `data/replaced`. **Not fixed.** |
+| A replica sets its store aside before the copy, and not after. | One flipped bit in rows that the active replica had not read ended it as soon as a restarted standby copied them, and again at each of three restarts. The standby had left the set, so nobody took over. Its intact store was in `data/replaced`. This is open ([71.8](bugs/71.8-copy-ends-damaged-active-replica.md)). |
 | Secrets | No fault found in the stream. The commands were at fault (71.6). |
 | Replies that do not wait | Status, lease renewals, confirmed offers and downloads. The protocol page now names them. |
 

@@ -24,6 +24,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [70.1](70.1-partly-marked-rollback-runs-twice.md) A majority that is partly restored and partly rolled back in place hides a node's rollback
 - [70.2](70.2-withheld-claim-blocks-reused-key.md) A stored claim under a revoked key blocks the next message with its id
 - [70.4](70.4-retry-matches-expired-import.md) A retry with a reused key fails on the imported claim of an expired message
+- [71.8](71.8-copy-ends-damaged-active-replica.md) A standby's copy ends an active replica that has a damaged row
 - [72.8](72.8-small-files-exceed-quota.md) Files of up to 256 KiB exceed `file_quota`
 
 ## Partly fixed

@@ -1,12 +1,13 @@
 //! A node with standbys, as docs/runbooks/replicas.md operates it.
 
 use std::io::{Read, Write};
+use std::os::unix::fs::FileExt;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use tokio::task::block_in_place;
 use zoweave::local::{LocalNode, ReservedPorts};
-use zoweave_client::types::{ErrorCode, ReplicaRole};
+use zoweave_client::types::{ErrorCode, ReplicaRole, SendRequest};
 use zoweave_client::{Agent, Client};
 use zoweave_protocol::AlertKind;
 
@@ -40,7 +41,8 @@ impl ReplicatedNode {
         node
     }
 
-    async fn add_standby(&mut self) {
+    /// Adds a standby without starting it.
+    fn create_standby(&mut self) {
         let [own_address, address, listen] =
             [(); 3].map(|()| self.ports.reserve_free_address().unwrap());
         let name = DIRECTORIES[self.standbys.len() + 1];
@@ -52,6 +54,10 @@ impl ReplicatedNode {
         ));
         let path = self.federation.path().join(name);
         self.standbys.push(LocalNode::open(EXECUTABLE.as_ref(), &path).unwrap());
+    }
+
+    async fn add_standby(&mut self) {
+        self.create_standby();
         self.start_and_synchronize(self.standbys.len()).await;
         let urls = Vec::from_iter(self.list_replicas().map(|replica| replica.client.url()));
         let token = self.run_command("node token node-0");
@@ -427,4 +433,43 @@ async fn send_command_continues_after_a_takeover() {
     let output = block_in_place(|| command.wait_with_output().unwrap());
     assert!(output.status.success(), "{output:?}");
     assert_eq!(receive_text(&mut start_consumer(&node.bob)).await, "once");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "bug 71.8")]
+async fn copy_of_a_damaged_row_does_not_end_the_active_replica() {
+    let mut node = ReplicatedNode::start(0).await;
+    let request = SendRequest::new(node.alice.address().clone(), "x".repeat(500));
+    for submission in Vec::from_iter((0..3000).map(|_| node.bob.submit(request.clone()))) {
+        submission.await.unwrap();
+    }
+    let mut consumer = start_consumer(&node.alice);
+    for _ in 0..3000 {
+        receive_text(&mut consumer).await;
+    }
+    node.run_command("node backup node-0 backup");
+    node.get_replica(0).process.stop().await.unwrap();
+    node.run_command("node restore node-0 backup");
+    let entries = node.federation.path().join("node-0/data").read_dir().unwrap();
+    let paths = entries.map(|entry| entry.unwrap().path());
+    let segment = (paths.filter(|path| path.to_string_lossy().contains("/segment-")))
+        .max_by_key(|path| path.metadata().unwrap().len())
+        .unwrap();
+    node.create_standby();
+    node.get_replica(0).process.start().unwrap();
+    let client = node.get_replica(0).client.clone();
+    wait_until(async || Ok(client.get_status().await?.is_settled)).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let file = std::fs::OpenOptions::new().write(true).open(&segment).unwrap();
+    for offset in (0..file.metadata().unwrap().len()).step_by(4096) {
+        file.write_all_at(b"damage", offset).unwrap();
+    }
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    client.get_replicas().await.expect("the idle node reads no damaged row");
+
+    node.get_replica(1).process.start().unwrap();
+    tokio::time::sleep(Duration::from_secs(5)).await;
+
+    let result = client.get_replicas().await;
+    assert!(result.is_ok(), "bug 71.8: the active replica has exited: {result:?}");
 }
