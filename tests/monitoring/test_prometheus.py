@@ -120,8 +120,9 @@ def test_real_faults_activate_every_rule_and_fill_every_panel(
         *(f"--{option}={reserve_address(stack)}" for option in ("address", "own-address")),
     )
     wait_for_rules("StandbyMissing")
-    for process in (*hubs, alice):
-        process.kill()
+    for hub in hubs:
+        hub.kill()
+    alice.kill()
     hubs[0].start()
     restart = subprocess.Popen([EXECUTABLE, "node", "run", alice.directory])
     stack.callback(stack.enter_context(restart).kill)
