@@ -34,8 +34,10 @@ a rollback in place of data and secrets, a restore, all replicas down (also with
 | Before | 3 | 36 | 27 | 34,250 | 0 | 3 of 256 |
 | After | 2 | 41 | 29 | 34,806 | 0 | 1 of 366, before the last part of 71.7 |
 | After | 3 | 43 | 27 | 35,000 | 0 | 0 of 356 |
+| Final | 2 | 32 | 23 | 20,802 | 0 | 0 of 219 |
+| Final | 3 | 30 | 17 | 20,243 | 0 | 0 of 182 |
 
-After the fixes, 1,500 simulator seeds with replicas pass.
+After the fixes, 1,500 simulator seeds with replicas and the audit's `replicas` scenario pass.
 
 ## Where the code differs from the model
 
