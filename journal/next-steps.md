@@ -9,16 +9,38 @@
 | Overhead on 40 machines: p50 30 ms, p99 150 ms | 28.5 to 41; 211 to 2,030. With 8 cores at the largest hub 16; 80 to 107. | CPU time on the busiest machine ([main-job.md](main-job.md)). Trace why its tail may be worse than in 0.3, and the two handovers per run. |
 | `delivered` within one area: p50 35 ms | 46 to 60; with those cores 25 | The same |
 | A lone message costs 30% less | See [Performance](../docs/performance.md#messages). | Frames and syncs ([cpu-per-message.md](cpu-per-message.md)). Untried: a longer delay for the followers that no confirmation needs, counters inside batches, and no heartbeats beside batches. |
-| One node takes 20,000 messages a second | About 13,000 on shared cores | Cache misses on one thread. Spread hashing, sealing and agents over cores. |
-| 200 streams of 50 tokens a second, at most 100 ms late | p50 68 to 171 ms, on a busy machine | One confirmation and receipt per agent and update ([task-transcript.md](task-transcript.md)) |
+| 200 streams of 50 tokens a second, at most 100 ms late | Met from one agent. From 200 agents the p99 is 105 to 115 ms, and across 80 ms 139 to 151. | One envelope for the chunks of many tasks ([token-streams.md](token-streams.md)) |
 
 TCP's slow start is unmeasured, since the test network's MTU was 60,000. Holding an envelope at the primary would save a distant node one of three round trips ([quorum-log.md](quorum-log.md#two-further-ideas)).
-MCP still tracks questions by itself, and the libraries poll once per agent.
+The runs on 40 machines predate resumed sessions, the machine thread and the congestion windows.
+
+## Peak load
+
+[peak-load.md](peak-load.md) has the runs.
+
+| What remains | What stands in the way, and the next step |
+|---|---|
+| The rates of six hubs, one hub and one node | Cache misses on each machine's one thread ([several-cores.md](several-cores.md), [node-throughput.md](node-throughput.md)). Four node processes take twice as much as one. The relay is not spread over threads. |
+| Other mail during 20,000 rotations at once | All cores are busy, and mail of a rotating agent waits twice as long as the rest. Untried: sign the rotations of recently active agents first. |
+| Overload | Mail that shares an overloaded node waits with it. A restarted sender retransmits its backlog, paced, instead of probing. Mail for an agent that is only attaching is still stored ([overload.md](overload.md)). The collapse of a machine at half speed was not reproduced. |
+| Steps that grow with the agent count | A process's start, an acting primary's loading of notices, `wake_queues`, and two checks in a node's status ([node-sessions.md](node-sessions.md)) |
+| Bounded state | The two-hour soak has not run, nor one with a small page cache. In three minutes the hubs' memory still grew ([bounded-state.md](bounded-state.md)). A node with 100,000 agents took 2.33 KiB for each, against 2.28. |
+
+## Standbys, files and workers
+
+| What remains | Notes |
+|---|---|
+| A lost machine costs at most 3 s. | 1.5 to 3.3 s on separate machines, not traced ([replica-machines.md](replica-machines.md)) |
+| A standby adds at most 3 ms. | Within that on one machine at 200 messages a second, and not shown on separate ones |
+| Replicas | A restart copies the whole store. Agents cannot move while their node has standbys. A new store format needs one restart without a standby. |
+| Files at 200 MB/s, without delaying small messages | 136 to 193 MB/s, and small messages take twice as long. Hashing, upload, transfer and download do not overlap. Both nodes must be online together, and A2A holds a whole file in memory ([files.md](files.md)). |
+| Workers | MCP still tracks questions by itself, Rust has no OpenTelemetry, and an agent that has used `request` keeps its own poll. Random runs have no retries, suspensions or children. |
+| Not begun | Endorsements of a restored sender's mail, watermarks per stream, a second home hub, and backups to S3 |
 
 ## Unfixed bugs
 
 The README's [known issues](../README.md#known-issues) rank them, and each [bug's file](bugs/README.md) says what a fix needs, or why none exists.
-CI skips only the slow test of 29.11. Five open bugs are cases in which 0.3 did better, or probably did: 57.2, 57.3, 58.5, 58.7, and the last second of 4.9.
+CI skips only the slow test of 29.11. [promises-against-0.3.md](promises-against-0.3.md) lists the cases in which 0.3 did better.
 
 One fix was withdrawn, and is in the history only: `15d92a09` for [7.13](bugs/7.13-unoffered-claims-fail.md).
 
@@ -55,10 +77,10 @@ No seed of either sweep failed `NoSilentLoss`. An earlier one was [59.1](bugs/59
 | `scripts/test-audit --seed 197 --duration 240 --rate 60 --long-faults` | On 0.2, in one of two runs, a `retry` just after its node's crash failed as `outcome_unknown`. That matches [2.11](bugs/2.11-earlier-recovery-fails-new-mail.md), but we did not confirm the recipient's mail fence. |
 | Rule removals and fuzzing | No seed below 5,000 exposes the removal of `AgentReadNeedsQuorum`. The last long runs predate 0.3, whose new rules have no switches. |
 | The model of the quorum log | It lacks the [rules that we changed](quorum-log.md#where-we-left-the-models-rules), and the first view after an upgrade. |
-| `test_resumed_worker_skips_the_answer_to_another_attempt` | It hung once in about 130 runs, with the request back in its queue. Not explained. |
-| `detached_tasks.rs`, `test_resumed_task_survives_a_lost_connection` | Both are lighter since transcripts: the first no longer checks a stale answer to a handle that is never read, and the second has a shorter outage. |
+| `test_resumed_worker_skips_the_answer_to_another_attempt` | It hung once in about 130 runs, with the request back in its queue. It did not recur in 340 more, and is not explained. |
 | `network_of_another_file_delays_the_links_and_is_not_overhead` | It once counted no syncs of hubs in a phase of 1 s, on a loaded machine. Its phase now takes 5 s. We did not confirm that a late sample was the cause. |
-| `emergency-rotations` at full size | Revocation took 290 ms at p99 on 16 cores, and 1,980 ms (p50 8 ms) on 32, against a target of 150 ms. Both hosts were short of CPU. Not traced. |
+| `emergency-rotations` at full size | Only a copy of 70 s has run on a quiet machine, where it passed. |
+| `replica-loss` | One of five runs never finished its drain, on an overloaded machine. No logs were kept. |
 | The audit's `check_outbox_durability` | It failed once, through bug 19.3, and can again. |
 
 ## Wide exemptions
