@@ -40,7 +40,9 @@ Each tightened rule of the simulator has a test in `crates/sim/tests/scripted/lo
 | `9122770c` deleted `node_crash_just_after_an_attach_causes_no_recovery` with its rule. | **Restored** with the fault of 0.3, an emptied primary. After the loss of a majority's logs such a node now recovers, which is within 57.3. |
 | `9122770c` and `85f0204b` renamed three tests, and changed the pacing tests. | As strict. One now requires a dead letter that it forbade. |
 | `918bec5e`: forged records and unconfirmed entries | As strict. The first must now fail without its rule, and the second also asserts that the attach waits. |
-| `90b48cc5` removed the mark of bug 47.1 from a test that passed by timing. | It failed on main again. **The mark is back.** |
+| `90b48cc5` removed the mark of bug 47.1 from a test that passed by timing. | It failed on main again. `915729bf` then fixed the cause, and runs 12 timings: stricter. |
+| `15258930` accepts a standby for agents at several hubs. | The refusal is gone with its test. The replacement takes such an agent over. |
+| `relay.rs` expects congestion at 350 ms instead of 150 ms. | It follows a tuned threshold, and tests both sides. |
 | `28ecd26b` moved the test of an oversized A2A response. | `test_gateway_files.py` asserts the same failure, for each half. |
 | `9d92769a` reads a worker's output during its retirement, not after it. | The behavior changed, as the changelog says. Output is still lost with `--discard-output`. |
 
@@ -62,9 +64,19 @@ Its claim that a member of 0.3 granted any higher promise matches the code. Its 
 
 ## Failing seeds
 
+All sweeps used the tightened checker.
+
+| Commit | New seeds | Failed |
+|---|---|---|
+| `8bbdda5e` | 1,000 of each of the six kinds | 0 |
+| `3ba8e75b` | 2,000 each: plain, scenarios, replicas, files | 2 |
+| `b259b9ae`, with the fix of 70.3 | 1,500 of each of the six kinds | 3 |
+| `110086a6` | 600 each, except of the quorum log | 0 |
+
 | Seed | Cause |
 |---|---|
 | 9000000000786 | The simulator. `prevent_failover` dropped the pre-votes of a hub that was already the primary, for ever. After a change of the cosigners that hub could neither start a view nor hand over. The filter now spares it. |
 | 70301120, 3000000000938 | [70.3](bugs/70.3-late-counter-discards-later-log.md), which only the tightened invariants find. Both pass with its partial fix. |
-| 1000070300288 | [70.4](bugs/70.4-retry-matches-expired-import.md) |
+| 2000070400891, 2000070400909 | Seven hubs report a group restore after a change of the federation. That is the symptom of [55.1](bugs/55.1-joined-group-counts-as-restored.md); they were not traced further. |
+| 1000070300288, 1000070401392 | [70.4](bugs/70.4-retry-matches-expired-import.md) |
 | 1000000007184 | [70.2](bugs/70.2-withheld-claim-blocks-reused-key.md) |

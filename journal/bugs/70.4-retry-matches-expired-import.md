@@ -4,7 +4,7 @@ State: open
 
 ## Found by
 
-The simulator, with seed 1000070300288 at `3ba8e75b`. The protocol of 0.3 has the same rule.
+The simulator, with seeds 1000070300288 at `3ba8e75b` and 1000070401392 at `b259b9ae`. The protocol of 0.3 has the same rule.
 
 ## Symptom
 
