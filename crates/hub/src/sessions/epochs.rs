@@ -120,7 +120,9 @@ impl Sessions {
             self.end_session(agent);
         }
         if let Some(last) = last {
-            self.waiting_mail.remove_agent(pending.home, last.process_id, agent);
+            if self.waiting_mail.remove_agent(pending.home, last.process_id, agent) {
+                self.waiting_mail.add_agent(pending.home, pending.process_id, agent);
+            }
             if last.invitation == pending.invitation {
                 self.waiting_mail.record_successor(
                     pending.home,
@@ -221,7 +223,8 @@ impl Sessions {
     ) {
         let session = &mut self.sessions[&agent];
         session.state = SessionState::Attached;
-        let Session { link, login_number: number, .. } = *session;
+        let Session { home, attachment, link, login_number: number, .. } = *session;
+        self.waiting_mail.remove_agent(home, attachment.process_id, agent);
         self.nodes[&link].attached_count += 1;
         self.outgoing.replies.push(link, LoginReply { number, agent, verdict });
         context.emit(Event::AgentAttached { agent, link });

@@ -299,7 +299,7 @@ impl Sessions {
         self.verify_logins(context, witness);
         self.decide_logins(context, witness, views);
         self.answer_list_requests(context, witness);
-        self.send_released_announcements(context);
+        self.send_due_announcements(context);
         self.send_probes(context);
         self.send_changed_counters(context, views);
         self.outgoing.send_frames(context);

@@ -168,7 +168,6 @@ impl Sessions {
             is_recorded: true,
         };
         self.insert_session(agent, session);
-        self.waiting_mail.remove_agent(home, attachment.process_id, agent);
         if !is_moving
             && !mutation::is_removed(Rule::ResumeAwaitsConfirmation)
             && let Some(batch) =

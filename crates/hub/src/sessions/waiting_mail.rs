@@ -22,31 +22,40 @@ const SUCCESSOR_CAPACITY: usize = 16_384;
 const MAX_RESTART_COUNT: usize = 8;
 const ANNOUNCING: Job = Job("mail announcements");
 
+/// A node process in one group.
+type Process = (HubId, ProcessId);
+
 pub(super) struct WaitingMail {
-    /// The links of each node process, by group. The latest gets its announcements.
-    links: HashMap<(HubId, ProcessId), BTreeSet<LinkId>>,
-    /// The agents with mail, by the process that has yet to join or to be succeeded.
-    agents: HashMap<(HubId, ProcessId), HashSet<AgentId>>,
-    /// The keys of `agents` for which there may be a link now.
-    released_processes: HashSet<(HubId, ProcessId)>,
+    /// The links of each node process. The latest gets its announcements.
+    links: HashMap<Process, BTreeSet<LinkId>>,
+    /// The agents with mail, by the process in their attachment. An announcement can be lost with its
+    /// link or its process, so only an attach removes an agent.
+    agents: HashMap<Process, HashSet<AgentId>>,
+    /// For a key of `agents` whose link may have changed, how many leading agents to announce again.
+    due_counts: HashMap<Process, usize>,
     /// For a process without a link, the one that has last attached one of its agents.
-    successors: Cache<(HubId, ProcessId), ProcessId>,
+    successors: Cache<Process, ProcessId>,
+    /// For a process, the others whose announcements were routed to it.
+    predecessors: Cache<Process, BTreeSet<ProcessId>>,
     /// For each agent with mail on which the hub has not caught up, the process that was told.
     pub provisional_processes: HashMap<AgentId, Option<ProcessId>>,
 }
 
 impl Default for WaitingMail {
     fn default() -> Self {
-        let (links, agents, released_processes, provisional_processes) = Default::default();
-        let successors = Cache::new(SUCCESSOR_CAPACITY);
-        Self { links, agents, released_processes, successors, provisional_processes }
+        let (links, agents, due_counts, provisional_processes) = Default::default();
+        let (successors, predecessors) =
+            (Cache::new(SUCCESSOR_CAPACITY), Cache::new(SUCCESSOR_CAPACITY));
+        Self { links, agents, due_counts, successors, predecessors, provisional_processes }
     }
 }
 
 impl WaitingMail {
     pub fn add_link(&mut self, home: HubId, process_id: ProcessId, link: LinkId) {
         self.links.entry((home, process_id)).or_default().insert(link);
-        self.released_processes.insert((home, process_id));
+        // A process that attached an agent meanwhile was a clone.
+        self.successors.remove(&(home, process_id));
+        self.repeat_announcements(home, process_id);
     }
 
     /// Call this when `successor` attaches an agent of `process_id`, under the same invitation.
@@ -54,8 +63,28 @@ impl WaitingMail {
         let process = (home, process_id);
         if !self.links.contains_key(&process) && self.successors.get(&process) != Some(&successor) {
             self.successors.insert(process, successor);
-            self.released_processes.insert(process);
+            self.repeat_announcements(home, process_id);
         }
+    }
+
+    fn repeat_announcements(&mut self, home: HubId, process_id: ProcessId) {
+        let predecessors = self.predecessors.remove(&(home, process_id)).unwrap_or_default();
+        for process in predecessors.into_iter().chain([process_id]).map(|id| (home, id)) {
+            if let Some(agents) = self.agents.get(&process) {
+                self.due_counts.insert(process, agents.len());
+            }
+        }
+    }
+
+    /// Returns the link that gets the announcements for the agents of `process_id`.
+    fn select_link(&mut self, home: HubId, process_id: ProcessId) -> Option<LinkId> {
+        let successor = self.find_successor(home, process_id);
+        if successor != process_id {
+            let mut predecessors = self.predecessors.remove(&(home, successor)).unwrap_or_default();
+            predecessors.insert(process_id);
+            self.predecessors.insert((home, successor), predecessors);
+        }
+        self.get_link(home, successor)
     }
 
     /// Returns the process that now has the agents of `process_id`, as far as the hub knows.
@@ -71,14 +100,26 @@ impl WaitingMail {
         process_id
     }
 
-    /// Call this when `agent` attaches, with the process of its previous attachment.
-    pub fn remove_agent(&mut self, home: HubId, process_id: ProcessId, agent: AgentId) {
-        if let Some(agents) = self.agents.get_mut(&(home, process_id))
-            && agents.swap_remove(&agent)
-            && agents.is_empty()
-        {
+    pub fn add_agent(&mut self, home: HubId, process_id: ProcessId, agent: AgentId) {
+        self.agents.entry((home, process_id)).or_default().insert(agent);
+    }
+
+    /// Returns whether `agent` had mail under `process_id`.
+    pub fn remove_agent(&mut self, home: HubId, process_id: ProcessId, agent: AgentId) -> bool {
+        let Some(agents) = self.agents.get_mut(&(home, process_id)) else { return false };
+        let had_mail = agents.swap_remove(&agent);
+        if agents.is_empty() {
             self.agents.swap_remove(&(home, process_id));
         }
+        had_mail
+    }
+
+    /// Takes the next due agent of `process`, which must be in `due_counts`. A removal moves the last
+    /// agent, so the descending index skips none.
+    fn pop_due_agent(&mut self, process: Process) -> Option<AgentId> {
+        let (agents, count) = (self.agents.get(&process)?, &mut self.due_counts[&process]);
+        *count = agents.len().min(*count).checked_sub(1)?;
+        Some(agents[*count])
     }
 
     pub fn get_link(&self, home: HubId, process_id: ProcessId) -> Option<LinkId> {
@@ -88,8 +129,10 @@ impl WaitingMail {
     pub fn remove_link(&mut self, home: HubId, process_id: ProcessId, link: LinkId) {
         let links = &mut self.links[&(home, process_id)];
         links.remove(&link);
-        if links.is_empty() {
-            self.links.swap_remove(&(home, process_id));
+        match links.last() {
+            None => _ = self.links.swap_remove(&(home, process_id)),
+            Some(&latest) if latest < link => self.repeat_announcements(home, process_id),
+            Some(_) => {}
         }
     }
 }
@@ -130,33 +173,20 @@ impl Sessions {
         let Some(attachment) = attachment.filter(|_| needs_login) else {
             return;
         };
-        self.route_announcement(home, attachment.process_id, agent);
-    }
-
-    pub(super) fn send_released_announcements(&mut self, context: &mut Context) {
-        while let Some(&process @ (home, process_id)) = self.waiting_mail.released_processes.last()
-            && context.io.budget.try_charge(ANNOUNCING, Cost::of_rows(1))
-        {
-            let mail = &mut self.waiting_mail;
-            let is_own = mail.find_successor(home, process_id) == process_id;
-            let agents = (mail.agents.get_mut(&process))
-                .filter(|_| !is_own || mail.links.contains_key(&process));
-            match agents.and_then(|agents| agents.last().copied()) {
-                Some(agent) => {
-                    mail.remove_agent(home, process_id, agent);
-                    self.route_announcement(home, process_id, agent);
-                }
-                None => _ = mail.released_processes.pop(),
-            }
+        self.waiting_mail.add_agent(home, attachment.process_id, agent);
+        if let Some(link) = self.waiting_mail.select_link(home, attachment.process_id) {
+            self.outgoing.waiting_mail.push(link, agent);
         }
     }
 
-    fn route_announcement(&mut self, home: HubId, process_id: ProcessId, agent: AgentId) {
-        let process_id = self.waiting_mail.find_successor(home, process_id);
-        match self.waiting_mail.get_link(home, process_id) {
-            Some(link) => self.outgoing.waiting_mail.push(link, agent),
-            None => {
-                _ = self.waiting_mail.agents.entry((home, process_id)).or_default().insert(agent)
+    pub(super) fn send_due_announcements(&mut self, context: &mut Context) {
+        let mail = &mut self.waiting_mail;
+        while let Some((&process @ (home, process_id), _)) = mail.due_counts.last()
+            && context.io.budget.try_charge(ANNOUNCING, Cost::of_rows(1))
+        {
+            match mail.select_link(home, process_id).zip(mail.pop_due_agent(process)) {
+                Some((link, agent)) => self.outgoing.waiting_mail.push(link, agent),
+                None => _ = mail.due_counts.pop(),
             }
         }
     }

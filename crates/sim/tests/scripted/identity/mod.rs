@@ -23,6 +23,7 @@ mod restores;
 mod resumes;
 mod revocations;
 mod rotations;
+mod waiting_mail;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
