@@ -9,8 +9,10 @@ use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::wire::session::{LoginReply, Verdict};
 use zoweave_protocol::{AgentId, HubId, Instant};
 use zoweave_runtime::LinkId;
+use zoweave_runtime::scheduling::Cost;
 
 use super::Identity;
+use super::planner::PLANNING;
 use super::sessions::{LOGIN_RETRY_DELAY, LoginDraft};
 use crate::Context;
 use crate::links::Links;
@@ -83,7 +85,7 @@ impl Identity {
     /// Returns the enrollments that accompany `logins` and `resumes`, and those that are due to probe a home hub or to renew a notice.
     pub(super) fn draft_enrollments(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         links: &Links,
         logins: &[LoginDraft],
         resumes: &[(AgentId, LinkId)],
@@ -106,7 +108,11 @@ impl Identity {
             });
             agents.extend(hub.waiting_agents.first());
         }
-        agents.append(&mut self.enrollments.urgent_agents);
+        while let Some(id) = (self.enrollments.urgent_agents)
+            .pop_if(|_| context.io.budget.try_charge(PLANNING, Cost::of_signatures(1)))
+        {
+            agents.push(id);
+        }
         agents.extend(self.pop_due_renewals(now));
         let missing_events = std::mem::take(&mut self.enrollments.missing_events);
         agents.extend(missing_events.keys());

@@ -16,7 +16,7 @@ use super::{Identity, Timer};
 use crate::Context;
 use crate::links::Links;
 
-const PLANNING: Job = Job("logins and rotations");
+pub(super) const PLANNING: Job = Job("logins and rotations");
 /// Outlasts a restart of the old home hub.
 const DEPARTURE_VERDICT_TIMEOUT: Duration = Duration::from_secs(30);
 

@@ -3,8 +3,10 @@
 use std::num::NonZeroU64;
 
 use zoweave_hub::Command;
+use zoweave_node::command::OutboxCommand;
 use zoweave_protocol::federation::FederationChange;
 use zoweave_protocol::wire::lookup::AnswerStatus;
+use zoweave_protocol::wire::session::MAX_BATCH_LENGTH;
 
 use super::clones::{clone_node, get_stable_states};
 use super::group_restores::{
@@ -13,6 +15,7 @@ use super::group_restores::{
 };
 use super::*;
 use crate::federation_changes::publish_change;
+use crate::keys::support::sum_frames;
 
 fn drain_home_hub(simulation: &mut Simulation) {
     simulation.set_drained(0, true);
@@ -405,4 +408,34 @@ fn returning_home_hub_first_signs_the_notices_that_mail_waits_for() {
         assert_eq!(state, AgentState::Attached, "is_outbound = {is_outbound}");
         assert_served_during_drain(&mut simulation, &alice, &bob);
     }
+}
+
+#[test]
+fn enrollments_that_mail_waits_for_are_signed_over_several_steps() {
+    const AGENT_COUNT: usize = 1500;
+    let (mut simulation, _, bob) = start_with_drained_hub();
+    let items =
+        Vec::from_iter(create_agents(&mut simulation, AGENT_COUNT).into_iter().map(|info| {
+            let request = SendRequest::new(bob.address.clone(), "waiting");
+            ForAgent { agent: info.unwrap().name, request }.into()
+        }));
+    simulation.stop_host(HUB, StopKind::Kill);
+    simulation.submit_command(0, build_rotation_of_all(EMERGENCY, WAIT));
+    simulation.run_for(3 * SECOND);
+    simulation.submit_command(0, OutboxCommand::Send(items));
+    simulation.run_for(SECOND);
+    let count = sum_frames(&mut simulation, |receiver, frame| match frame {
+        Frame::Session(SessionFrame::Login(logins)) if receiver == HUB => logins.len(),
+        _ => 0,
+    });
+
+    simulation.start_host(HUB);
+    let (deadline, mut counts) = (simulation.now() + 2 * SECOND, Vec::new());
+    while simulation.run_next_event(deadline) {
+        counts.extend(Some(count.take()).filter(|count| *count > 0));
+    }
+
+    assert!(counts.iter().sum::<usize>() >= AGENT_COUNT, "{counts:?}");
+    // A step that signs them all fills its frames.
+    assert!(counts.iter().all(|count| *count < MAX_BATCH_LENGTH), "{counts:?}");
 }
