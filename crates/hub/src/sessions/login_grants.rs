@@ -117,6 +117,6 @@ pub(super) fn send_grant(
     context.io.send_early(link, EarlyFrame::new(frame));
 }
 
-fn compute_window(witness: &Witness) -> usize {
+pub(super) fn compute_window(witness: &Witness) -> usize {
     MIN_WINDOW + LOGINS_PER_MILLISECOND * witness.min_round_duration().as_millis() as usize
 }

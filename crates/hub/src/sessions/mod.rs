@@ -170,7 +170,9 @@ impl Sessions {
             }
             _ if !self.nodes.contains_key(&link) => context.reject_frame(link, "Session"),
             SessionFrame::Login(logins) => {
-                self.login_grants.close_grant(self.nodes[&link].process_id);
+                let NodeLink { home, process_id, .. } = self.nodes[&link];
+                self.login_grants.close_grant(process_id);
+                self.groups[&home].idle_logins.record_logins(logins.len());
                 self.enqueue_logins(context, link, logins);
             }
             SessionFrame::Resume(resumes) => self.enqueue_resumes(context, link, resumes),

@@ -20,6 +20,7 @@ const ANSWER_TIMEOUT: Duration = MAX_ROUND_DURATION.saturating_mul(3);
 #[derive(Default)]
 pub(in crate::witness) struct RoundProgress {
     durations: RoundTripEstimator,
+    latest_duration: Duration,
     /// Since when entries have waited without any round completing.
     waiting_since: Option<Instant>,
     is_stalled: bool,
@@ -40,9 +41,9 @@ impl RoundProgress {
         self.durations.minimum().unwrap_or_default()
     }
 
-    /// How much longer the recent rounds took than the fastest.
+    /// How much longer the recent rounds, or the latest one, took than the fastest.
     pub fn queueing_delay(&self) -> Duration {
-        self.durations.smoothed().saturating_sub(self.min_duration())
+        self.durations.smoothed().max(self.latest_duration).saturating_sub(self.min_duration())
     }
 
     pub fn is_stalled(&self) -> bool {
@@ -112,7 +113,8 @@ impl RoundProgress {
     }
 
     pub(super) fn record_completion(&mut self, duration: Duration) {
-        self.durations.add_sample(duration.min(MAX_ROUND_DURATION));
+        self.latest_duration = duration.min(MAX_ROUND_DURATION);
+        self.durations.add_sample(self.latest_duration);
         self.waiting_since = None;
     }
 
