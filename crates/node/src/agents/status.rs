@@ -69,7 +69,6 @@ impl AgentScan {
             }
             self.has_running_login = self.has_running_login
                 || (matches!(state, AgentState::Attaching | AgentState::Recovering)
-                    && !(state == AgentState::Attaching && agent.session.is_idle())
                     && agent.explain_wait(services.links).is_none());
         }
         true
@@ -145,7 +144,9 @@ impl Services<'_, '_> {
         // A load balancer would drop the working agents too, so no single agent decides this.
         let serves_mail = has_state(AgentState::Attached)
             || agent_counts.keys().all(|state| *state == AgentState::Retired);
-        let ready = is_operational && serves_mail && (was_ready || !has_running_login);
+        // After a takeover no other process could take the calls meanwhile.
+        let awaits_logins = has_running_login && self.context.config.active_term.is_none();
+        let ready = is_operational && serves_mail && (was_ready || !awaits_logins);
         let wait_reason = match (is_settled, ready) {
             (true, true) => None,
             (true, false) => Some(

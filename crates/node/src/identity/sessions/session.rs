@@ -113,11 +113,6 @@ impl Session {
         if let Some(Obstacle::Refused(refusal)) = self.obstacle { Some(refusal) } else { None }
     }
 
-    /// Whether the agent's attach is paced, and would pass the others if work arrived.
-    pub fn is_idle(&self) -> bool {
-        self.priority != Priority::Urgent
-    }
-
     pub fn is_logging_in(&self) -> bool {
         matches!(self.state, State::LoggingIn(_))
     }
