@@ -62,6 +62,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [link-liveness](link-liveness.md) | Telling a slow link from a dead one |
 | [main-job](main-job.md) | Where the time goes on 40 machines, before and after the quorum log |
 | [node-sessions](node-sessions.md) | Resuming sessions without logins, and steps that grew with the agent count |
+| [sessions-review](sessions-review.md) | A review of node sessions, enrollments and overload control |
 | [quorum-log](quorum-log.md) | Storing each node's progress at a majority |
 | [replica-register](replica-register.md) | How a node's group decides which replica is active, and what a takeover costs |
 | [session-log](session-log.md) | Its predecessor at two hubs |

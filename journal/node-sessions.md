@@ -54,8 +54,8 @@ The design was not model checked. The simulator found no counterexample, but rea
 
 ## Costs
 
-- A restarted node attaches all its idle agents later: 9.2 s after the kill instead of 2.7 s, with 30,000. So its readiness no longer waits for them. The grants' size of 48 was tuned for
-  failovers, which no longer use them, and should be measured again.
+- A restarted node attaches all its idle agents later: 9.2 s after the kill instead of 2.7 s, with 30,000. The grants' size of 48 was tuned for
+  failovers, which no longer use them. The [review](sessions-review.md) raised it, and examined the other costs.
 - An offline agent depends on the session log. If a majority is wiped one by one, without a view in between, its node recovers at its next start. The final version spared it that,
   though not after a restore that the group detects. Two tests used that case as a means, and were replaced.
 - A dishonest acting primary can forge an attachment for its own process, and resume it at a later primary if it has an invitation. The owner's login then finds a clone, and recovers.

@@ -26,6 +26,10 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [70.4](70.4-retry-matches-expired-import.md) A retry with a reused key fails on the imported claim of an expired message
 - [71.8](71.8-copy-ends-damaged-active-replica.md) A standby's copy ends an active replica that has a damaged row
 - [72.8](72.8-small-files-exceed-quota.md) Files of up to 256 KiB exceed `file_quota`
+- [73.3](73.3-thief-learns-of-other-agents-mail.md) A thief of one agent learns which other agents have mail
+- [73.4](73.4-forged-attachment-is-resumed.md) An honest primary resumes a forged attachment
+- [73.5](73.5-congestion-window-holds-mail.md) A congestion window holds mail back for one node's fault
+- [73.6](73.6-stopped-node-depends-on-session-log.md) A stopped node recovers if a majority is wiped faster than it copies the session log
 
 ## Partly fixed
 
@@ -394,3 +398,5 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [72.5](72.5-restart-reorders-waiting-files.md) After a restart, two files that wait for space block each other
 - [72.6](72.6-canceled-task-fetches-its-file.md) A canceled task's file is still transferred, and blocks later messages
 - [72.7](72.7-suspended-request-outlasts-recovery.md) A suspended request stays claimed after its worker's restore
+- [73.1](73.1-announcement-of-mail-is-lost.md) An announcement of mail is lost with its link
+- [73.2](73.2-revoked-thief-gets-announcements.md) A thief gets a node's announcements after its key is revoked

@@ -231,3 +231,27 @@ fn hubs_that_cannot_catch_up_without_a_stopped_one_name_it() {
         assert!(findings[0].message.ends_with("; waiting for hub5"), "{findings:?}");
     }
 }
+
+#[test]
+fn wiping_every_hub_in_turn_while_the_node_is_offline_is_not_a_restore() {
+    for hubs in [[0, 1, 2, 3, 4, 5], [5, 4, 3, 2, 1, 0]] {
+        assert_harmless(|simulation| {
+            simulation.stop_host(NODE, StopKind::Graceful);
+            for hub in hubs {
+                simulation.restore_host(Host::Hub(hub), &Backup::default());
+                simulation.run_for(SECOND / 2);
+            }
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 73.6: the stopped node recovers")]
+fn graceful_stop_spares_a_node_the_loss_of_its_groups_session_log() {
+    let (mut simulation, alice, _) = start_with_agents();
+    simulation.stop_host(NODE, StopKind::Graceful);
+    simulation.lose_session_log(0);
+    simulation.start_host(NODE);
+    let fence = simulation.wait_for_state(&alice, AgentState::Attached).fence;
+    assert!(fence == 0, "bug 73.6: the stopped node recovers");
+}

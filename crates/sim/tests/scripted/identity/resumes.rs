@@ -3,9 +3,11 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use zoweave_protocol::StateVersion;
 use zoweave_protocol::mutation::{Rule, assert_rule_is_needed};
-use zoweave_protocol::wire::group::{GroupBody, GroupFrame, GroupRequest};
-use zoweave_protocol::wire::session::Verdict;
+use zoweave_protocol::wire::group::{AgentUpdate, Authority, GroupBody, GroupFrame, GroupRequest};
+use zoweave_protocol::wire::session::{NodeState, ProcessKey, Resume, Verdict};
+use zoweave_runtime::LinkId;
 
 use super::pacing::{count_attached_agents, is_idle_grant};
 use super::*;
@@ -103,11 +105,7 @@ fn other_process_cannot_repeat_a_resume() {
     let link = join_hub(&mut simulation, invitation).unwrap();
     simulation.send_frame(link, captured.take().unwrap());
 
-    let verdict = simulation.wait_for_frame(link, |frame| match frame {
-        Frame::Session(SessionFrame::LoginReplies(replies)) => Some(replies[0].verdict.clone()),
-        _ => None,
-    });
-    assert_eq!(verdict, Verdict::NeedLogin);
+    assert_eq!(wait_for_verdict(&mut simulation, link), Verdict::NeedLogin);
     assert_messages_flow(&mut simulation, &alice, &bob);
 }
 
@@ -133,8 +131,7 @@ fn restarted_node_attaches_the_agents_with_mail_without_a_grant() {
         late.iter().for_each(|agent| assert_messages_flow(&mut simulation, &bob, agent));
     }
     assert!(count_attached_agents(&mut simulation) < AGENT_COUNT * 3 / 5);
-    let status = simulation.get_node_status(0);
-    assert_eq!((status.ready, status.is_settled), (true, false));
+    assert!(!simulation.get_node_status(0).ready);
 }
 
 #[test]
@@ -152,4 +149,57 @@ fn graceful_stop_of_a_node_waits_until_a_majority_stores_its_reports() {
     cosigners.iter().for_each(|&cosigner| simulation.resume_host(cosigner));
 
     assert!(simulation.run_until(SECOND / 2, |simulation| !simulation.is_running(NODE)));
+}
+
+#[test]
+#[should_panic(expected = "bug 73.4: a process without the key is attached")]
+fn attachment_that_an_acting_primary_forged_cannot_be_resumed() {
+    let (mut simulation, alice, _) = start_with_agents();
+    let tip = simulation.get_agent_info(&alice).tip;
+    let (home, keys) = (simulation.hub_id(0), (0..6).map(|hub| simulation.hub_key(hub).clone()));
+    let keys = Vec::from_iter(keys);
+    simulation.set_drained(0, true);
+    simulation.run_for(2 * SECOND);
+    let forged_epoch = Rc::new(RefCell::new(None));
+    let filter_epoch = forged_epoch.clone();
+    simulation.set_frame_filter(move |sender, _, frame| {
+        if let (Host::Hub(hub), Frame::Group(frame)) = (sender, frame)
+            && let GroupBody::Request(GroupRequest::Propose(proposal)) = &mut frame.body
+            && let Authority::Acting(certificate) = &proposal.authority
+            && let [update] = &*proposal.updates
+            && let Some(mut attachment) = update.record.attachment
+        {
+            attachment.epoch.counter += 1;
+            // `join_hub` proves this process.
+            attachment.process_id = ProcessKey::from_seed([0; 32]).compute_process_id();
+            filter_epoch.replace(Some(attachment.epoch));
+            proposal.updates = [AgentUpdate { record: attachment.into(), ..update.clone() }].into();
+            proposal.record_signatures =
+                certificate.view.sign_attachments(home, &proposal.updates, &keys[hub]);
+        }
+        FrameAction::Deliver
+    });
+    simulation.restart_host(NODE, StopKind::Graceful);
+    simulation.run_for(SECOND);
+    simulation.stop_host(NODE, StopKind::Kill);
+    simulation.set_drained(0, false);
+    simulation.run_for(5 * SECOND);
+
+    let epoch = forged_epoch.take().expect("the acting primary has proposed an attachment");
+    let invitation = simulation.create_invitation(0);
+    let link = join_hub(&mut simulation, invitation).unwrap();
+    let version = StateVersion { epoch, counter: 0 };
+    let state = NodeState { version, attached_epoch: Some(epoch), ..NodeState::default() };
+    let resume = Resume { number: 1, agent: alice.id, tip, state };
+    simulation.send_frame(link, SessionFrame::Resume(vec![resume]));
+
+    let verdict = wait_for_verdict(&mut simulation, link);
+    assert!(verdict == Verdict::NeedLogin, "bug 73.4: a process without the key is attached");
+}
+
+fn wait_for_verdict(simulation: &mut Simulation, link: LinkId) -> Verdict {
+    simulation.wait_for_frame(link, |frame| match frame {
+        Frame::Session(SessionFrame::LoginReplies(replies)) => Some(replies[0].verdict.clone()),
+        _ => None,
+    })
 }

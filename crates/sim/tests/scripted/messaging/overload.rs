@@ -1,6 +1,8 @@
 //! The excess of an overload waits with its application, and other mail does not wait behind it.
 
-use zoweave_sim::StopKind;
+use zoweave_client::types::AgentInfo;
+use zoweave_node::command::IdentityCommand;
+use zoweave_sim::{ConsumerMode, StopKind};
 
 use super::*;
 
@@ -103,4 +105,51 @@ fn backlog_of_a_restarted_or_rotated_sender_does_not_delay_other_mail() {
         simulation.run_for(Duration::from_secs(10));
         assert_eq!(list_handled_payloads(&simulation, bob.node).len(), 8000);
     }
+}
+
+#[test]
+#[should_panic(expected = "bug 73.5: the message waits for another node")]
+fn paused_node_with_many_recipients_does_not_delay_another_node_of_its_hub() {
+    let (mut simulation, alice, bob) = start_pair();
+    let other_node = simulation.add_node(1);
+    simulation.start_stopped_hosts();
+    let dave = simulation.create_agent(other_node, "dave");
+    let names = (0..800).map(|index| format!("bob-{index}").parse().unwrap()).collect();
+    let recipients: BatchResults<AgentInfo> =
+        simulation.call_node(bob.node, IdentityCommand::Create { names, wait: 20 * SETTLE_TIME });
+    let items = Vec::from_iter(recipients.into_iter().map(|info| {
+        let request = SendRequest::new(info.unwrap().address, "x".repeat(1024));
+        ForAgent { agent: alice.name.clone(), request }.into()
+    }));
+    simulation.submit_command(alice.node, OutboxCommand::Send(items.clone()));
+    measure_delivery(&mut simulation, &alice, &dave);
+    simulation.run_for(Duration::from_secs(15));
+
+    simulation.pause_host(BOB_NODE);
+    simulation.submit_command(alice.node, OutboxCommand::Send(items));
+    simulation.run_for(Duration::from_millis(50));
+
+    let latency = measure_delivery(&mut simulation, &alice, &dave);
+    assert!(latency < SETTLE_TIME, "bug 73.5: the message waits for another node: {latency:?}");
+}
+
+#[test]
+#[should_panic(expected = "bug 73.5: the mail has not left its sender")]
+fn mail_for_a_full_inbox_reaches_a_distant_hub_before_its_sender_stops() {
+    const MESSAGE_COUNT: u64 = 6000;
+    let (mut simulation, alice, bob) = start_pair_with_inbox_capacity(100);
+    simulation.add_round_trip(Host::Hub(0), BOB_HUB, Duration::from_millis(150));
+    measure_delivery(&mut simulation, &alice, &bob);
+    simulation.set_consumer_mode(bob.node, ConsumerMode::Idle);
+    for _ in 0..MESSAGE_COUNT as usize / BATCH_SIZE {
+        let accepted_count = send_burst(&mut simulation, &alice, &build_request(&bob), BATCH_SIZE);
+        assert_eq!(accepted_count, BATCH_SIZE);
+    }
+    simulation.run_for(Duration::from_secs(2));
+    simulation.stop_host(ALICE_NODE, StopKind::Graceful);
+    simulation.run_for(Duration::from_secs(2));
+
+    let count = simulation.get_hub_status(1).backlog.total.envelope_count
+        + simulation.get_queue_sizes(bob.node).inbox_message_count;
+    assert!(count >= MESSAGE_COUNT, "bug 73.5: the mail has not left its sender: {count} arrived");
 }
