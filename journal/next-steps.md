@@ -35,6 +35,7 @@ The runs on 40 machines predate resumed sessions, the machine thread and the con
 | Replicas | A restart copies the whole store. Agents cannot move while their node has standbys. A new store format needs one restart without a standby. |
 | Files at 200 MB/s, without delaying small messages | 136 to 193 MB/s, and small messages take twice as long. Hashing, upload, transfer and download do not overlap. Both nodes must be online together, and A2A holds a whole file in memory ([files.md](files.md)). |
 | Workers | MCP still tracks questions by itself, Rust has no OpenTelemetry, and an agent that has used `request` keeps its own poll. Random runs have no retries, suspensions or children. |
+| A file breaks a consumer of 0.3. | By its code, the Python library of 0.3 raises `KeyError` for a poll that has a file, and any peer can send one. The changelog has the upgrade step. A node should offer files only to consumers that announce them. |
 | Not begun | Endorsements of a restored sender's mail, watermarks per stream, a second home hub, and backups to S3 |
 
 ## Unfixed bugs
@@ -46,28 +47,13 @@ One fix was withdrawn, and is in the history only: `15d92a09` for [7.13](bugs/7.
 
 ## Failing seeds
 
-At `caeffa21`, 10 of 50,000 new seeds failed. A seed replays only while the machines and the simulator are unchanged. None got an exemption.
+Of 26,000 new seeds of all kinds, on four commits up to `110086a6`, 5 failed. [checker-review.md](checker-review.md) lists them. A seed replays only while the machines and the simulator are unchanged. None got an exemption.
 
-| Kind | First seed | Count | Failed |
-|---|--:|--:|--:|
-| Plain | 600000000 | 35,000 | 2 |
-| Scenarios | 1000000100000 | 7,500 | 1 |
-| Quorum log | 2000000100000 | 7,500 | 7 |
+The open causes are [55.1](bugs/55.1-joined-group-counts-as-restored.md) (by its symptom only), [70.2](bugs/70.2-withheld-claim-blocks-reused-key.md), [70.3](bugs/70.3-late-counter-discards-later-log.md) and [70.4](bugs/70.4-retry-matches-expired-import.md).
+In 55.1's seeds the cosigners' restores were under a minute old, so the fix that its file proposes would not help.
 
-| Seed | Failure | Cause |
-|---|---|---|
-| 2000000104239 | An agent stays `attaching`. | [59.2](bugs/59.2-pre-vote-restarts-before-far-reply.md), fixed since |
-| 600031781 | An agent stays `attaching`. | The fault `prevent_failover` outlasts the healing, and drops the pre-votes with which an acting primary would replace its view of an earlier group version. The home hub does not fail back from such a view. Not fixed, and not seen without that fault. |
-| 1000000104600 | `outcome_unknown` without a cause | Probably the remainder of [33.6](bugs/33.6-expired-import-fails-retry.md), but without `retry`: a restored sender accepted an expired idempotency key before its recovery, and the recipient had recovered too. |
-| 2000000104246 | A second `restored` alert | [59.3](bugs/59.3-restart-repeats-recovery.md), open |
-| 2000000102456, 2000000104425, 2000000105507, 2000000106112 | A false alert of a group restore | They match [55.1](bugs/55.1-joined-group-counts-as-restored.md), open: after a change of the federation, three cosigners reported earlier restores. Those were under a minute old, so the fix that its file proposes would not help. |
-| 2000000105221 | The same alert | Not traced. It also followed restores and a change of the federation. |
-| 600010154 | A handler started before a majority stored its claim. | The checker's error, not fixed. Both members had stored a horizon that covers the claim, but it also requires the digest in a batch, from which a flood of claims had displaced it. |
-
-At `50982838`, with the fixes of 59.1 and 59.2, 2 of 6,000 further seeds failed: 2,400 from 610000000, and 1,800 each from 1000000200000 and 2000000200000.
-Seed 610000205 fails like 600031781, and 610000452 like 600010154.
-
-No seed of either sweep failed `NoSilentLoss`. An earlier one was [59.1](bugs/59.1-finished-message-waits-behind-gap.md), and [the review of the quorum log](quorum-log-review.md#seeds-that-still-fail) lists other earlier failures.
+At `caeffa21`, 10 of 50,000 failed, seven of them quorum seeds. Seed 600010154 was an error of the checker that we have not confirmed as fixed: it required a claim's digest in a batch although the
+members had stored a horizon that covers it. [The review of the quorum log](quorum-log-review.md#seeds-that-still-fail) lists other earlier failures.
 
 ## Checks to repeat
 
@@ -108,6 +94,7 @@ Independent models read these in the code, or saw them once. None has a test.
 
 | Area | Lead |
 |---|---|
+| Replicas | `node backup` at a replica that has left the set succeeds with old data. Promoting an old store that holds an unreleased key event could fork a log. The fixes of 71.1 to 71.5 are not in the model. |
 | Keys | A forced move by a copy that cannot reach the primary is protected only by a delay of 2 s. `GET /tasks/{id}` returns a result that took effect before the node saw its key's revocation. |
 | Groups | After `PrepareMove`, broadcast shares may be charged to a placeholder invitation. With one of four hubs down, a step of all clocks by 30 minutes stopped mail, probably as 7.11. Stale clock reports may make a paused hub resign. |
 | Access | `restore --empty` forgets former access keys. An agent that is regained late, after a restart, still displaces a new alias (18.2). Two nodes of 0.1 with one secret may revoke each other's tokens at the upgrade. |

@@ -18,6 +18,9 @@ The quorum log, placement by area and popular agents each changed a line of the 
 | A task's whole transcript stays on the node's disk and in its backups until after the deadline. | Less privacy. 0.3 kept only the result that long. |
 | Every hub learns which agents three or more hubs have looked up. | Less privacy, and new. |
 
+Resumed sessions and congestion windows added three more: a thief learns which agents of a node get mail ([73.3](bugs/73.3-thief-learns-of-other-agents-mail.md)), a forged attachment outlives
+its primary's view ([73.4](bugs/73.4-forged-attachment-is-resumed.md)), and one node's fault can delay mail for its neighbors ([73.5](bugs/73.5-congestion-window-holds-mail.md)). Each has a fix that is not built yet.
+
 ## Why 57.3 stays
 
 Take a group of six, whose primary P and backup B are intact.
