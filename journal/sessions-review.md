@@ -53,6 +53,11 @@ tests and builds ran beside them, and at 3,000 a second the versions do not diff
 | A delayed reply never comes. | Reading only | Each has a deadline of 5 s. |
 | An agent never gets its notice. | Reading only | Each repeated login queues its enrollment again. |
 
+## A seed that fails
+
+Of 4,000 seeds of five profiles, 20854 failed: "view … lacks the confirmed report". It has two hubs, which are both wiped after that report, 10 s apart.
+We ran it with these changes on top of `9b9604e3`'s tighter checker, and did not find out whether the checker or the quorum log is wrong. It has no scripted test yet.
+
 ## Not checked
 
 - Memory snapshots and clones together with resumes, beyond reading the code and running the existing tests and seeds.
