@@ -52,6 +52,9 @@ Of 26,000 new seeds of all kinds, on four commits up to `110086a6`, 5 failed. [c
 The open causes are [55.1](bugs/55.1-joined-group-counts-as-restored.md) (by its symptom only), [70.2](bugs/70.2-withheld-claim-blocks-reused-key.md), [70.3](bugs/70.3-late-counter-discards-later-log.md) and [70.4](bugs/70.4-retry-matches-expired-import.md).
 In 55.1's seeds the cosigners' restores were under a minute old, so the fix that its file proposes would not help.
 
+Seed 20854, one of 4,000 more at `f4839dca`, has no bug file or test yet. One of two hubs was restored, installed the other's log, and was killed before it had compared its own counter.
+At its next start it counted as restored in every group again. The other hub was wiped just then, so the group discarded a log that was intact. That errs on the safe side, but breaks the quorum log's first invariant.
+
 At `caeffa21`, 10 of 50,000 failed, seven of them quorum seeds. Seed 600010154 was an error of the checker that we have not confirmed as fixed: it required a claim's digest in a batch although the
 members had stored a horizon that covers it. [The review of the quorum log](quorum-log-review.md#seeds-that-still-fail) lists other earlier failures.
 
