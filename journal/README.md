@@ -101,6 +101,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [backpressure](backpressure.md) | Slowing senders to their recipient's rate |
 | [flow-control](flow-control.md) | Credit per stream, and probes without payloads |
 | [overload](overload.md) | Congestion windows, delayed replies and a cheaper backlog |
+| [peak-load](peak-load.md) | Every run of the peak load scenarios, and where the time goes |
 | [sender-expiry](sender-expiry.md) | Many expiries at once, and wrong clocks at the sender |
 | [inbox-order-and-clocks](inbox-order-and-clocks.md) | Reordered messages, and wrong clocks at the recipient |
 | [send-identity](send-identity.md) | Distinguishing two sends with one idempotency key |

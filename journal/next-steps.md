@@ -16,6 +16,8 @@ The runs on 40 machines predate resumed sessions, the machine thread and the con
 
 ## Peak load
 
+[peak-load.md](peak-load.md) has the runs.
+
 | What remains | What stands in the way, and the next step |
 |---|---|
 | The rates of six hubs, one hub and one node | Cache misses on each machine's one thread ([several-cores.md](several-cores.md), [node-throughput.md](node-throughput.md)). Four node processes take twice as much as one. The relay is not spread over threads. |
