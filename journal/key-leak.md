@@ -29,6 +29,8 @@ A scaled copy on 16 cores of a busy machine, one run each: 40,000 agents, the sa
 
 We did not separate the three changes of the second row.
 
+**At full size the targets are missed.** Three runs on 32 cores had a revocation p99 of 0.54, 4.6 and 0.90 s, and their mail a p99 of 5.5, 6.9 and 6.2 s ([peak-load.md](peak-load.md)). The outage there lasts 5 s.
+
 ## Not built
 
 - **A failback before the catch-up ends.** The recovering hub would then carry all mail too.

@@ -53,3 +53,16 @@ groups exchange more heartbeats, and an idle thread syncs inline. Hubs there als
 
 **What stands in the way** is the CPU time per message: 5 to 6 ms each at hubs and nodes, nearly two thirds of it in the kernel. [cpu-per-message.md](cpu-per-message.md) has the profile.
 Each change's own gain is in [placement.md](placement.md), [quorum-log.md](quorum-log.md), [round-trips.md](round-trips.md) and [slow-hubs.md](slow-hubs.md).
+
+## After resumed sessions, the machine thread and the congestion windows
+
+`hub-outage.toml` at full size and `2fb07233`, once, on **one** otherwise idle machine with 32 cores and no network delay. It passed. The limit of the overhead is 7 ms here, since a near round trip costs nothing.
+The 40 machines were not repeated, so this shows only that the changes did the main job no harm on one.
+
+| Phase | Overhead: p50; p99, ms | Longest wait | Hubs finished, ms after the phase: 50%, 90%, last | Computing; kernel and sending; disk wait; stolen; idle | CPU per message, ms: hubs; nodes | The last ones |
+|---|---|---|---|---|---|---|
+| Before | 9.0; 32 | 108 | 0, 3, 7 | 23%; 15%; 20%; 1%; 41% | 5.8; 4.4 | First contacts |
+| Failover | 8.2; 22 | 123 | 0, 9, 11 | 22%; 14%; 17%; 1%; 46% | 5.3; 4.3 | First contacts of hub 0's agents |
+| Failback | 11.3; 36 | 95 | 3, 22, 36 | 23%; 15%; 21%; 5%; 35% | 6.2; 4.5 | The same |
+
+The median is within twice the limit, and four of its milliseconds are syncs. A message still costs 15 syncs and 45 frames. [peak-load.md](peak-load.md) has the tables for high rates.

@@ -21,10 +21,12 @@ The runs on 40 machines predate resumed sessions, the machine thread and the con
 | What remains | What stands in the way, and the next step |
 |---|---|
 | The rates of six hubs, one hub and one node | Cache misses on each machine's one thread ([several-cores.md](several-cores.md), [node-throughput.md](node-throughput.md)). Four node processes take twice as much as one. The relay is not spread over threads. |
+| 20,000 messages a second into one node have a p99 of 1 s. | The rate holds, but a third as many sends are first refused with `backpressure`, and the hottest recipients make the tail. |
+| The key leak's mail has a p99 of 5.5 to 6.9 s. | It waits for the home hub's return and its catch-up ([key-leak.md](key-leak.md)). One revocation p99 of 4.6 s is not traced. |
 | Other mail during 20,000 rotations at once | All cores are busy, and mail of a rotating agent waits twice as long as the rest. Untried: sign the rotations of recently active agents first. |
 | Overload | Mail that shares an overloaded node waits with it. A restarted sender retransmits its backlog, paced, instead of probing. Mail for an agent that is only attaching is still stored ([overload.md](overload.md)). The collapse of a machine at half speed was not reproduced. |
 | Steps that grow with the agent count | A process's start, an acting primary's loading of notices, `wake_queues`, and two checks in a node's status ([node-sessions.md](node-sessions.md)) |
-| Bounded state | The two-hour soak has not run, nor one with a small page cache. In three minutes the hubs' memory still grew ([bounded-state.md](bounded-state.md)). A node with 100,000 agents took 2.33 KiB for each, against 2.28. |
+| Bounded state | The two-hour soak has not run, nor one with a small page cache. In three minutes the hubs' memory still grew ([bounded-state.md](bounded-state.md)). A node with 100,000 agents took 2.33 KiB for each, against 2.28. The hubs of `hub-restore` peak at 2.5 GB, up from 1.96, which is not traced. |
 
 ## Standbys, files and workers
 
