@@ -71,8 +71,13 @@ fn idle_agents_log_in_slowly_while_rounds_are_slow() {
 
     let sync_latency = &mut simulation.timing_mut().sync_latency;
     let usual_latency = std::mem::replace(sync_latency, SECOND / 40..=SECOND / 40);
+    let initial_count = count_attached_agents(&mut simulation);
+    simulation.run_for(SECOND / 4);
+    let granted_count = count_attached_agents(&mut simulation);
+    assert!(granted_count - initial_count <= 512, "the window is 512 logins");
     simulation.run_for(2 * SECOND);
-    assert!(count_attached_agents(&mut simulation) < AGENT_COUNT * 3 / 4);
+    let paced_count = count_attached_agents(&mut simulation) - granted_count;
+    assert!((1..600).contains(&paced_count), "{paced_count} logins");
 
     simulation.timing_mut().sync_latency = usual_latency;
     simulation.run_for(3 * SECOND);
