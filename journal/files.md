@@ -42,3 +42,8 @@ The libraries now sync during the download. SHA-256 is 11% of a node's CPU time,
 - The A2A gateway holds a body in memory.
 - A killed save starts its local download again.
 - After a hub's power loss, a transfer waits for its request timeout of 2 s.
+
+## Consumers of 0.3
+
+Their libraries cannot decode a file, so any peer could have stopped one. A poll now says `accept_files`. A default quota of 0 for upgraded nodes would have left out small files and new nodes,
+and a JSON description in place of the payload would be acknowledged as `delivered` with its content lost. The message fails instead of waiting for another consumer, since it would block its stream.

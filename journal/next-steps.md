@@ -37,7 +37,6 @@ The runs on 40 machines predate resumed sessions, the machine thread and the con
 | Replicas | A restart copies the whole store. Agents cannot move while their node has standbys. A new store format needs one restart without a standby. |
 | Files at 200 MB/s, without delaying small messages | 136 to 193 MB/s, and small messages take twice as long. Hashing, upload, transfer and download do not overlap. Both nodes must be online together, and A2A holds a whole file in memory ([files.md](files.md)). |
 | Workers | MCP still tracks questions by itself, Rust has no OpenTelemetry, and an agent that has used `request` keeps its own poll. Random runs have no retries, suspensions or children. |
-| A file breaks a consumer of 0.3. | By its code, the Python library of 0.3 raises `KeyError` for a poll that has a file, and any peer can send one. The changelog has the upgrade step. A node should offer files only to consumers that announce them. |
 | Not begun | Endorsements of a restored sender's mail, watermarks per stream, a second home hub, and backups to S3 |
 
 ## Unfixed bugs

@@ -160,6 +160,7 @@ export class Consumer {
       queue,
       redeliver,
       use_transcripts: true,
+      accept_files: true,
       max_attempts: maxAttempts,
       redeliver_delay_ms: redeliverDelayMs,
       lease_ms: this.#leaseMs,

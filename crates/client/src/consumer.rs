@@ -159,6 +159,7 @@ impl Consumer {
             redeliver_delay_ms: to_milliseconds(redeliver_delay),
             own_tasks,
             use_transcripts,
+            accept_files: true,
             close: false,
         };
         let renewals = start_renewals(&client, request.consumer.clone(), lease);

@@ -56,7 +56,8 @@ pub enum FailureReason {
     Canceled,
     /// A node cannot read the payload from its disk, or a file's content has another digest.
     PayloadDamaged,
-    /// An A2A call went to an agent that has served only plain tasks, or the reverse.
+    /// An A2A call went to an agent that has served only plain tasks, or the reverse. Or a file went to a
+    /// consumer that accepts none.
     NoConsumer,
     /// The message answers a question of an earlier attempt of its task. The task continues.
     Skipped,

@@ -53,6 +53,7 @@ class Consumer:
             "lease_ms": to_milliseconds(self._lease),
             "redeliver": options.get("redeliver", False),
             "use_transcripts": True,
+            "accept_files": True,
         }
         if "max_attempts" in options:
             self._request["max_attempts"] = options["max_attempts"]

@@ -80,6 +80,10 @@ pub struct PollRequest {
     /// transcript, so no consumer is offered that input.
     #[serde(default, skip_serializing_if = "is_default")]
     pub use_transcripts: bool,
+    /// Whether the consumer can decode a payload that is a file. Otherwise such a message fails as
+    /// `no_consumer` when this consumer would get it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub accept_files: bool,
     /// Releases all the consumer's claims and tasks, and returns no messages. The consumer must have
     /// settled each message that a handler has seen.
     #[serde(default, skip_serializing_if = "is_default")]
@@ -87,6 +91,7 @@ pub struct PollRequest {
 }
 
 impl PollRequest {
+    /// Has the API's defaults, but accepts files, since this crate decodes them.
     pub fn new(consumer: Name) -> Self {
         Self {
             consumer,
@@ -102,6 +107,7 @@ impl PollRequest {
             redeliver_delay_ms: DEFAULT_REDELIVER_DELAY_MS,
             own_tasks: get_default_own_tasks(),
             use_transcripts: false,
+            accept_files: true,
             close: false,
         }
     }

@@ -152,10 +152,14 @@ impl Files {
         }
     }
 
+    pub fn has_inbox_file(&self, body_number: u64) -> bool {
+        self.references.contains_key(&BodyKey::Inbox { body_number })
+    }
+
     /// Whether `payload` names a file that the body `body_number` does not have, or not completely.
     pub fn lacks_file(&self, body_number: u64, payload: &Payload) -> bool {
         payload.to_file().is_some()
-            && !(self.references.contains_key(&BodyKey::Inbox { body_number })
+            && !(self.has_inbox_file(body_number)
                 && self.get_progress(body_number) == FileProgress::Complete)
     }
 

@@ -1,6 +1,8 @@
 //! A file is one message. The simulator compares the stored content whenever one is offered.
 
-use zoweave_client::types::{DeliveryKey, FileStatus, MessageKey, RotateRequest, TaskState};
+use zoweave_client::types::{
+    DeliveryKey, FileStatus, MessageKey, PollRequest, RotateRequest, TaskState,
+};
 use zoweave_node::command::{FileAddress, FilesCommand};
 use zoweave_node::{Reply, count_file_rows};
 use zoweave_protocol::file::FILE_PART_BYTES;
@@ -8,6 +10,7 @@ use zoweave_protocol::{FileInfo, Payload};
 use zoweave_runtime::{Table, TableId};
 use zoweave_sim::{Backup, ConsumerMode, StopKind, build_file_payload};
 
+use super::consumers::{create_consumer, poll_inbox};
 use super::*;
 
 const ALICE_HUB: Host = Host::Hub(0);
@@ -224,6 +227,26 @@ fn task_waits_for_the_files_of_its_request_and_its_result() {
     let info = simulation.get_task(&alice, task, Duration::from_secs(10)).unwrap();
     assert_eq!(info.state, TaskState::Completed);
     assert!(simulation.call_node::<FileStatus>(0, FilesCommand::Get(file)).is_complete);
+}
+
+#[test]
+fn consumer_without_accept_files_is_offered_no_file() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.set_consumer_mode(bob.node, ConsumerMode::Idle);
+    let files = [1, FILE_BYTES].map(|size_bytes| {
+        simulation.send_message(&alice, &bob, build_file_payload("file", size_bytes))
+    });
+    simulation.run_for(SETTLE_TIME);
+    simulation.send_message(&alice, &bob, "later");
+    simulation.run_for(SETTLE_TIME);
+
+    let mut poll = PollRequest { accept_files: false, ..create_consumer("old", 10) };
+    let messages = poll_inbox(&mut simulation, &mut poll);
+
+    assert_eq!(Vec::from_iter(messages.iter().map(|message| message.payload.to_file())), [None]);
+    for message in files {
+        assert_failed(&mut simulation, message, FailureReason::NoConsumer, false);
+    }
 }
 
 #[test]

@@ -128,6 +128,14 @@ impl Dispatcher {
         if is_canceled_transfer(backlog, services, key, &message) {
             return backlog.fail_message(services, key, message, FailureReason::TaskEnded);
         }
+        if services.files.has_inbox_file(message.body_number)
+            && backlog.consumers.get(name).is_some_and(|consumer| !consumer.accepts_files)
+        {
+            return match message.dead_letter_reason {
+                Some(reason) => backlog.move_to_dead_letters(services, key, message, reason),
+                None => backlog.fail_message(services, key, message, FailureReason::NoConsumer),
+            };
+        }
         if backlog.await_file(services, key, &mut message)
             || backlog.hold_postponed_message(services, key, &mut message)
         {

@@ -58,6 +58,7 @@ pub(super) struct Consumer {
     pub(super) is_pipelined: bool,
     /// As in its last poll.
     pub(super) uses_transcripts: bool,
+    pub(super) accepts_files: bool,
     /// The cursor of the latest poll response.
     pub(super) cursor: Option<String>,
     /// The positions of the claims that the latest response with messages offered for the first time.

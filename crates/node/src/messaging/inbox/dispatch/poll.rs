@@ -47,6 +47,7 @@ impl Dispatcher {
         let open_poll = OpenPoll { request, max_in_flight: poll.max_in_flight, deadline };
         let consumer = backlog.consumers.open_poll(name, open_poll);
         consumer.uses_transcripts = poll.use_transcripts;
+        consumer.accepts_files = poll.accept_files;
         consumer.is_pipelined =
             consumer.last_settlement.is_some_and(|call| self.settlements.is_open(call));
         let is_duration_changed = consumer.lease.duration_ms != poll.lease_ms;
