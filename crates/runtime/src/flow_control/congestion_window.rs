@@ -58,6 +58,8 @@ pub struct CongestionWindow {
     base_latencies: [Duration; 2],
     filled_until: Instant,
     congested_until: Instant,
+    /// Whether an answer has reported congestion since the last [`Self::withdraw_reports`].
+    has_reports: bool,
 }
 
 impl CongestionWindow {
@@ -77,6 +79,7 @@ impl CongestionWindow {
             base_latencies: [Duration::MAX; 2],
             filled_until: Instant::default(),
             congested_until: Instant::default(),
+            has_reports: false,
         }
     }
 
@@ -126,9 +129,19 @@ impl CongestionWindow {
         self.period_latency_sum +=
             if reports_congestion { latency.max(CUT_THROUGH_TIMEOUT) } else { latency };
         self.period_answer_count += 1;
+        self.has_reports |= reports_congestion;
         if self.period_ends_at <= now.monotonic {
             self.period_ends_at = now.monotonic + latency.clamp(MIN_PERIOD, CUT_THROUGH_TIMEOUT);
             self.adjust_limit(now.monotonic);
+        }
+    }
+
+    /// Reopens the window to `limit_bytes`, since its reports have turned out to show no overload.
+    pub fn withdraw_reports(&mut self, limit_bytes: usize) {
+        if std::mem::take(&mut self.has_reports) {
+            self.limit_bytes = self.limit_bytes.max(limit_bytes);
+            self.congested_until = Instant::default();
+            (self.period_latency_sum, self.period_answer_count) = (Duration::ZERO, 0);
         }
     }
 

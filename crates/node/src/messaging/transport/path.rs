@@ -5,6 +5,9 @@ use zoweave_protocol::wire::Lane;
 use zoweave_runtime::LinkId;
 use zoweave_runtime::flow_control::{CongestionWindow, LatencyTarget};
 
+/// A burst of 1,000 small messages takes one round trip.
+pub(super) const STREAM_WINDOW_BYTES: usize = 2560 << 10;
+
 /// The traffic that shares one congestion window, and one queue of streams.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Path {
@@ -37,8 +40,7 @@ impl Path {
     pub(super) fn create_window(self) -> Option<CongestionWindow> {
         use TrafficClass::*;
         let (target, initial_bytes) = match self.class {
-            // A burst of 1,000 small messages takes one round trip.
-            Stream => (LatencyTarget::FOREGROUND, 2560 << 10),
+            Stream => (LatencyTarget::FOREGROUND, STREAM_WINDOW_BYTES),
             LoneMessage => (LatencyTarget::FOREGROUND, 1 << 20),
             SlowRecipient => (LatencyTarget::FOREGROUND, 256 << 10),
             OldCopy | Probe => (LatencyTarget::BACKGROUND, 256 << 10),

@@ -17,6 +17,7 @@ use zoweave_runtime::LinkId;
 use zoweave_runtime::flow_control::{CongestionWindow, SendWindow, Unanswered};
 use zoweave_runtime::store::StoreError;
 
+use super::path::STREAM_WINDOW_BYTES;
 use super::sealing::{Plaintext, SealingError, SealingQueue, build_header};
 use super::{Path, Receipt, ReceiptQueue};
 use crate::Context;
@@ -349,7 +350,8 @@ impl Transmitter {
             .map(|window| window.remove_answered(now.monotonic, acks))
             .unwrap_or_default();
         for (entry, answer) in &mut answered {
-            let is_congested = obeys_credit && *answer == TransferAnswer::Accepted(Credit::Scarce);
+            let is_scarce = *answer == TransferAnswer::Accepted(Credit::Scarce);
+            let is_congested = obeys_credit && is_scarce;
             let path = entry.state.path.map(|(path, _)| path);
             if let Some((path, size_bytes)) = entry.state.path.take_if(|_| is_congested) {
                 let time = now.monotonic + MAX_QUEUEING_DELAY;
@@ -357,6 +359,9 @@ impl Transmitter {
             }
             self.release_entry(entry);
             if let Some(path) = path {
+                if is_scarce && !obeys_credit {
+                    self.paths[&path].withdraw_reports(STREAM_WINDOW_BYTES);
+                }
                 let latency = now.monotonic.duration_since(entry.sent_at);
                 self.paths[&path].record_answer(now, latency, is_congested);
             }

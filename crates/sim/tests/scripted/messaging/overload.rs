@@ -134,7 +134,6 @@ fn paused_node_with_many_recipients_does_not_delay_another_node_of_its_hub() {
 }
 
 #[test]
-#[should_panic(expected = "bug 73.5: the mail has not left its sender")]
 fn mail_for_a_full_inbox_reaches_a_distant_hub_before_its_sender_stops() {
     const MESSAGE_COUNT: u64 = 6000;
     let (mut simulation, alice, bob) = start_pair_with_inbox_capacity(100);
@@ -151,5 +150,5 @@ fn mail_for_a_full_inbox_reaches_a_distant_hub_before_its_sender_stops() {
 
     let count = simulation.get_hub_status(1).backlog.total.envelope_count
         + simulation.get_queue_sizes(bob.node).inbox_message_count;
-    assert!(count >= MESSAGE_COUNT, "bug 73.5: the mail has not left its sender: {count} arrived");
+    assert!(count >= MESSAGE_COUNT, "only {count} messages have left their sender");
 }
