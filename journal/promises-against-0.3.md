@@ -19,7 +19,7 @@ The quorum log, placement by area and popular agents each changed a line of the 
 | Every hub learns which agents three or more hubs have looked up. | Less privacy, and new. |
 
 Resumed sessions and congestion windows added three more: a thief learns which agents of a node get mail ([73.3](bugs/73.3-thief-learns-of-other-agents-mail.md)), a forged attachment outlives
-its primary's view ([73.4](bugs/73.4-forged-attachment-is-resumed.md)), and one node's fault can delay mail for its neighbors ([73.5](bugs/73.5-congestion-window-holds-mail.md)). Each has a fix that is not built yet.
+its primary's view ([73.4](bugs/73.4-forged-attachment-is-resumed.md)), and one node's fault can delay mail for its neighbors ([73.5](bugs/73.5-congestion-window-holds-mail.md)). The first two are fixed, and the third in part.
 
 ## Why 57.3 stays
 

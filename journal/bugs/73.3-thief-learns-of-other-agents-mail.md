@@ -1,6 +1,6 @@
 # 73.3 A thief of one agent learns which other agents have mail
 
-State: open
+State: fixed
 
 ## Symptom
 
@@ -9,13 +9,18 @@ other agent of the node that gets mail, including those that were created or rot
 
 ## Cause
 
-The hub takes the first process that attaches an agent of a stopped process, under the same invitation, for its [successor](../../docs/protocol/sessions.md#joining).
+The hub took the first process that attaches an agent of a stopped process, under the same invitation, for its [successor](../../docs/protocol/sessions.md#joining).
 
-## Why it is open
+## Fix
 
-Without successors, mail for a restarted node waits for its agent's turn among all logins. A proof from the store does not help, since the thief has a copy of it.
-A proof from `secrets/` would be no stronger than the invitation, which is there too. A hub could instead announce each agent in a form that only
-the holder of its current decryption key can recognize, at the cost of a key agreement per announcement. That still reveals the times.
+A successor must also sign with the next rotation key of an agent that it has taken over. That key derives from the rotation secret, whose holder could take every other agent anyway.
+It costs one signature per restart. A node whose secret is off its host gets no announcements after a restart, as in 0.3.
+
+| Rejected option | Why |
+|---|---|
+| A proof from the store or from `secrets/` | The thief has a copy. |
+| A token that the node replaces with each new key | The hub would keep it in memory only, so it fails when hub and node restart together, and after the node's restore. |
+| Announce an agent under a tag that only its key's holder knows | It still reveals the times, and a restored node knows few tags. |
 
 ## Tests
 

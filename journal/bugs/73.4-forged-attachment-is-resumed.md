@@ -1,6 +1,6 @@
 # 73.4 An honest primary resumes a forged attachment
 
-State: open
+State: fixed
 
 ## Symptom
 
@@ -13,10 +13,12 @@ In 0.3 an acting primary could hold the mailbox, force a recovery and hide a res
 
 A resume trusts the attachment, and an acting primary signs that alone.
 
-## Why it is open
+## Fix
 
-A primary could refuse to resume the attachments that another acting primary wrote. But the home hub takes them into its own records at the next renewal, and the epoch does not show the writer,
-since its view may be below the certified one. So `Attachment` needs a new field, with a migration, and the agents that logged in during a failover would log in again at the failback.
+A primary resumes only the attachments that it or the home hub wrote. We first thought that this needs a new field, which would have invalidated the signed records of 0.3.
+But a view number has its proposer's index, and the home hub's is always 0. A forger can use such a number too, so the home hub erases the process of an acting attachment that has one, when it takes it into its record.
+
+The cost is one more login, at the failback, for each agent that logged in during the failover. Agents that only resumed there resume again.
 
 ## Tests
 

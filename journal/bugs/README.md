@@ -26,9 +26,6 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [70.4](70.4-retry-matches-expired-import.md) A retry with a reused key fails on the imported claim of an expired message
 - [71.8](71.8-copy-ends-damaged-active-replica.md) A standby's copy ends an active replica that has a damaged row
 - [72.8](72.8-small-files-exceed-quota.md) Files of up to 256 KiB exceed `file_quota`
-- [73.3](73.3-thief-learns-of-other-agents-mail.md) A thief of one agent learns which other agents have mail
-- [73.4](73.4-forged-attachment-is-resumed.md) An honest primary resumes a forged attachment
-- [73.5](73.5-congestion-window-holds-mail.md) A congestion window holds mail back for one node's fault
 - [73.6](73.6-stopped-node-depends-on-session-log.md) A stopped node recovers if a majority is wiped faster than it copies the session log
 
 ## Partly fixed
@@ -87,6 +84,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [57.2](57.2-first-message-sealed-for-revoked-key.md) A first message to a popular agent is sealed for a revoked key
 - [58.5](58.5-unread-tasks-block-the-read-one.md) Unread tasks block the task that is being read
 - [70.3](70.3-late-counter-discards-later-log.md) A counter that a running node returned too late discards the log at a later restart
+- [73.5](73.5-congestion-window-holds-mail.md) A congestion window holds mail back for one node's fault
 
 ## Fixed
 
@@ -400,3 +398,5 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [72.7](72.7-suspended-request-outlasts-recovery.md) A suspended request stays claimed after its worker's restore
 - [73.1](73.1-announcement-of-mail-is-lost.md) An announcement of mail is lost with its link
 - [73.2](73.2-revoked-thief-gets-announcements.md) A thief gets a node's announcements after its key is revoked
+- [73.3](73.3-thief-learns-of-other-agents-mail.md) A thief of one agent learns which other agents have mail
+- [73.4](73.4-forged-attachment-is-resumed.md) An honest primary resumes a forged attachment

@@ -39,6 +39,14 @@ pub struct ActingAttachment {
     certificate: Arc<ViewCertificate>,
 }
 
+impl ActingAttachment {
+    /// Whether `hub` has signed it in the view of its epoch, and so has checked its login.
+    pub fn is_written_by(&self, hub: HubId) -> bool {
+        self.certificate.view
+            == GroupView { number: self.attachment.epoch.view_number, primary: hub }
+    }
+}
+
 /// Checks the certificates and attachments of one group, and caches the valid signatures.
 pub struct ActingVerifier {
     home: HubId,

@@ -124,11 +124,7 @@ impl Sessions {
                 self.waiting_mail.add_agent(pending.home, pending.process_id, agent);
             }
             if last.invitation == pending.invitation {
-                self.waiting_mail.record_successor(
-                    pending.home,
-                    last.process_id,
-                    pending.process_id,
-                );
+                self.request_successor_proof(context, pending.link, last.process_id, agent);
             }
         }
         let session = Session {

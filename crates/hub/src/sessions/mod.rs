@@ -188,6 +188,9 @@ impl Sessions {
                 self.refresh_notices(context, witness, link, agents)
             }
             SessionFrame::ProbeReply { number } => self.handle_probe_reply(context, link, number),
+            SessionFrame::SuccessorProof { predecessor, proof } => {
+                self.handle_successor_proof(context, witness, link, predecessor, &proof)
+            }
             SessionFrame::Counters(counters) => views.handle_returned_counters(context, &counters),
             SessionFrame::Leave => self.handle_leave(context, views, link),
             SessionFrame::ListRegistrations { .. } if self.nodes[&link].home != context.hub_id => {
@@ -213,6 +216,7 @@ impl Sessions {
             | SessionFrame::Probe { .. }
             | SessionFrame::ClonesDetected(_)
             | SessionFrame::MailWaiting(_)
+            | SessionFrame::RequestSuccessorProof { .. }
             | SessionFrame::GrantLogins { .. }
             | SessionFrame::Left
             | SessionFrame::View(_)

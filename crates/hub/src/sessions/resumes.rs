@@ -121,7 +121,8 @@ impl Sessions {
     ) -> Option<Attachment> {
         let NodeLink { home, process_id, .. } = self.nodes[&link];
         let entry = witness.get_hosted_agent(context, home, agent)?;
-        let (last, summary) = (entry.attachment()?, views.get_entry_summary(home, agent)?);
+        let last = entry.get_verified_attachment(context.hub_id)?;
+        let summary = views.get_entry_summary(home, agent)?;
         let is_latest_epoch = (last.process_id, Some(last.epoch))
             == (process_id, state.attached_epoch)
             || mutation::is_removed(Rule::ResumeNeedsLatestEpoch);
@@ -132,6 +133,7 @@ impl Sessions {
             && last.epoch.view_number >= views.get_min_trusted_number(home)
             && (entry.key_state.tip, last.sequence_number, last.fence, summary.mail_fence)
                 == (tip, tip.sequence_number, state.fence, state.mail_fence)
+            && last.final_version.is_none()
             && entry.is_resident_at(home)
             && check_freshness(presented, Some(last), Some(summary)) == Freshness::Current
             && self.get_session(agent).is_none_or(|session| session.is_recorded)

@@ -4,12 +4,15 @@
 use std::collections::BTreeSet;
 
 use zoweave_protocol::collections::{Cache, HashMap, HashSet};
+use zoweave_protocol::wire::SessionFrame;
+use zoweave_protocol::wire::session::KeyProof;
 use zoweave_protocol::{AgentId, Attachment, HubId, ProcessId};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::Sessions;
 use super::epochs::SessionState;
+use super::nodes::NodeLink;
 use crate::Context;
 use crate::witness::Witness;
 
@@ -33,8 +36,10 @@ pub(super) struct WaitingMail {
     agents: HashMap<Process, HashSet<AgentId>>,
     /// For a key of `agents` whose link may have changed, how many leading agents to announce again.
     due_counts: HashMap<Process, usize>,
-    /// For a process without a link, the one that has last attached one of its agents.
+    /// For a process without a link, the one that has last proved to own one of its agents.
     successors: Cache<Process, ProcessId>,
+    /// By predecessor and possible successor, the link and the agent of an unanswered request for that proof.
+    proof_requests: Cache<(Process, ProcessId), (LinkId, AgentId)>,
     /// For a process, the others whose announcements were routed to it.
     predecessors: Cache<Process, BTreeSet<ProcessId>>,
     /// For each agent with mail on which the hub has not caught up, the process that was told.
@@ -43,10 +48,15 @@ pub(super) struct WaitingMail {
 
 impl Default for WaitingMail {
     fn default() -> Self {
-        let (links, agents, due_counts, provisional_processes) = Default::default();
-        let (successors, predecessors) =
-            (Cache::new(SUCCESSOR_CAPACITY), Cache::new(SUCCESSOR_CAPACITY));
-        Self { links, agents, due_counts, successors, predecessors, provisional_processes }
+        Self {
+            links: HashMap::default(),
+            agents: HashMap::default(),
+            due_counts: HashMap::default(),
+            successors: Cache::new(SUCCESSOR_CAPACITY),
+            proof_requests: Cache::new(SUCCESSOR_CAPACITY),
+            predecessors: Cache::new(SUCCESSOR_CAPACITY),
+            provisional_processes: HashMap::default(),
+        }
     }
 }
 
@@ -58,13 +68,8 @@ impl WaitingMail {
         self.repeat_announcements(home, process_id);
     }
 
-    /// Call this when `successor` attaches an agent of `process_id`, under the same invitation.
-    pub fn record_successor(&mut self, home: HubId, process_id: ProcessId, successor: ProcessId) {
-        let process = (home, process_id);
-        if !self.links.contains_key(&process) && self.successors.get(&process) != Some(&successor) {
-            self.successors.insert(process, successor);
-            self.repeat_announcements(home, process_id);
-        }
+    fn is_new_successor(&mut self, process: Process, successor: ProcessId) -> bool {
+        !self.links.contains_key(&process) && self.successors.get(&process) != Some(&successor)
     }
 
     fn repeat_announcements(&mut self, home: HubId, process_id: ProcessId) {
@@ -138,6 +143,50 @@ impl WaitingMail {
 }
 
 impl Sessions {
+    /// Call this when the process on `link` attaches an agent of `predecessor`, under the same invitation.
+    /// It may be a thief of that one signing key, which must not learn of the other agents' mail.
+    pub(super) fn request_successor_proof(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        predecessor: ProcessId,
+        agent: AgentId,
+    ) {
+        let Some(&NodeLink { home, process_id, .. }) = self.nodes.get(&link) else { return };
+        let (mail, key) = (&mut self.waiting_mail, ((home, predecessor), process_id));
+        if mail.is_new_successor((home, predecessor), process_id)
+            && mail.proof_requests.get(&key).is_none_or(|(link, _)| !self.nodes.contains_key(link))
+        {
+            mail.proof_requests.insert(key, (link, agent));
+            context.io.send(link, SessionFrame::RequestSuccessorProof { predecessor, agent });
+        }
+    }
+
+    pub(super) fn handle_successor_proof(
+        &mut self,
+        context: &Context,
+        witness: &Witness,
+        link: LinkId,
+        predecessor: ProcessId,
+        proof: &KeyProof,
+    ) {
+        let NodeLink { home, process_id, .. } = self.nodes[&link];
+        let mail = &mut self.waiting_mail;
+        if let Some((_, agent)) = mail.proof_requests.remove(&((home, predecessor), process_id))
+            && let Some(entry) = witness.get_hosted_agent(context, home, agent)
+            && entry.key_state.is_next_rotation_key(proof.signing_key)
+            && proof.verify(
+                KeyProof::derive_successor_binding(process_id),
+                agent,
+                entry.key_state.tip,
+            )
+            && mail.is_new_successor((home, predecessor), process_id)
+        {
+            mail.successors.insert((home, predecessor), process_id);
+            mail.repeat_announcements(home, predecessor);
+        }
+    }
+
     /// The catch-up may show that another process was attached than the restored record names.
     pub(super) fn repeat_announcement(
         &mut self,

@@ -29,8 +29,7 @@ use super::roles::Cause;
 use super::rollback_guard::RollbackGuard;
 use crate::{Context, Event};
 
-/// A view number is a multiple of this, plus its proposer's index in the group.
-pub(super) const MAX_MEMBER_COUNT: u64 = 16;
+pub(super) const MAX_MEMBER_COUNT: u64 = View::NUMBER_STEP;
 /// Leaves over 100,000 view changes in the numbers that each version of a group adds.
 const MAX_ROUND_STEP: u64 = 1024;
 /// The least time from the start of a step to the next attempt.

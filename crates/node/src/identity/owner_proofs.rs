@@ -175,9 +175,24 @@ impl Identity {
     /// Returns the key for an owner proof, if the hub has asked for one and the node can give it.
     pub(super) fn derive_owner_key(&mut self, store: &Store, id: AgentId) -> Option<SigningKey> {
         self.sessions[id].owner_proof_state.filter(|_| !self.may_have_lost_rotations(store, id))?;
+        self.derive_next_key(id)
+    }
+
+    fn derive_next_key(&mut self, id: AgentId) -> Option<SigningKey> {
         let secret = self.keys.find_secret(id)?;
         let controller = &self.keys[id];
         Some(secret.derive_rotation_key(controller.name(), controller.tip().sequence_number + 1))
+    }
+
+    /// Shows that this process has the rotation secret. Unlike an owner proof, it vouches for no tip.
+    pub(super) fn sign_successor_proof(
+        &mut self,
+        context: &Context,
+        id: AgentId,
+    ) -> Option<KeyProof> {
+        let tip = self.keys.get(id)?.tip();
+        let binding = KeyProof::derive_successor_binding(context.process_id);
+        Some(KeyProof::new(&self.derive_next_key(id)?, binding, id, tip))
     }
 
     /// Lets new agents attach after the request that has supplied their `secret` has ended. Unlike the

@@ -64,6 +64,12 @@ impl Identity {
             SessionFrame::MailWaiting(ids) => {
                 ids.into_iter().for_each(|id| self.prioritize_attach(id))
             }
+            SessionFrame::RequestSuccessorProof { predecessor, agent } => {
+                if let Some(proof) = self.sign_successor_proof(context, agent) {
+                    let proof = Box::new(proof);
+                    context.io.send(link, SessionFrame::SuccessorProof { predecessor, proof });
+                }
+            }
             SessionFrame::Left => sessions.finish_leaving(link),
             SessionFrame::GrantLogins { purpose, max_count } => {
                 sessions.handle_login_grant(context, links, link, purpose, max_count)

@@ -104,6 +104,16 @@ pub enum SessionFrame {
     Resume(Vec<Resume>),
     /// Hub to node: the hub has dropped all sessions of this link, and may not answer its logins.
     DetachedAll,
+    /// Hub to node: `agent` was attached by `predecessor`. With an owner proof, this process gets that one's `MailWaiting`.
+    RequestSuccessorProof {
+        predecessor: ProcessId,
+        agent: AgentId,
+    },
+    /// Node to hub, if it has the rotation secret.
+    SuccessorProof {
+        predecessor: ProcessId,
+        proof: Box<KeyProof>,
+    },
 }
 
 /// The key that a node process draws at its start. It is never stored.
@@ -250,6 +260,11 @@ impl KeyProof {
     /// Replaces the link's binding in the owner proof of a new agent, which may precede the link.
     pub fn derive_process_binding(process_id: ProcessId) -> Digest {
         Digest::hash_bytes(&crate::codec::encode(&("owner proof of a process", process_id)))
+    }
+
+    /// Replaces the link's binding in a successor's proof, so that it cannot serve in a login.
+    pub fn derive_successor_binding(process_id: ProcessId) -> Digest {
+        Digest::hash_bytes(&crate::codec::encode(&("successor proof of a process", process_id)))
     }
 
     #[must_use]

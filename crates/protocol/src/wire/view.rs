@@ -18,6 +18,14 @@ pub struct View {
 }
 
 impl View {
+    /// A view number is a multiple of this, plus its proposer's index in the group.
+    pub const NUMBER_STEP: u64 = 16;
+
+    /// The home hub has the index 0 in every version of its group.
+    pub const fn is_home_number(number: u64) -> bool {
+        number.is_multiple_of(Self::NUMBER_STEP)
+    }
+
     /// Members admit the numbers up to this whatever their clocks read. The first limit is above any
     /// clock before the year 4000, and each change of the group raises it.
     pub const fn compute_max_number(group_version: u32) -> u64 {

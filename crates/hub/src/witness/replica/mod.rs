@@ -27,7 +27,7 @@ use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::record_proof::{RecordProof, RecordVerifier};
 use zoweave_protocol::wire::group::{GroupCounters, GroupView, SignedCounters};
 use zoweave_protocol::{
-    AgentId, AgentRecord, Attachment, Group, HubId, SigningKey, Timestamp, Tip, parallel,
+    AgentId, AgentRecord, Attachment, Group, HubId, SigningKey, Timestamp, Tip, View, parallel,
 };
 use zoweave_runtime::store::{Account, AccountKind};
 use zoweave_runtime::{Store, Table};
@@ -374,6 +374,17 @@ impl AgentEntry {
     /// The agent's latest epoch.
     pub fn attachment(&self) -> Option<Attachment> {
         self.acting_attachment.as_ref().map(|acting| acting.attachment).or(self.record.attachment)
+    }
+
+    /// Returns the attachment if the home hub or `own_id` has checked its process's login. Any other
+    /// acting primary could have named a process of its own.
+    pub fn get_verified_attachment(&self, own_id: HubId) -> Option<Attachment> {
+        match &self.acting_attachment {
+            Some(acting) => acting.is_written_by(own_id).then_some(acting.attachment),
+            None => {
+                self.record.attachment.filter(|last| View::is_home_number(last.epoch.view_number))
+            }
+        }
     }
 
     /// Whether this hub has given each event its KERI receipt.

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::record_proof::{RecordProof, RecordProofs, build_record_proofs};
 use zoweave_protocol::wire::group::{AgentUpdate, GroupCounters};
-use zoweave_protocol::{AgentId, AgentRecord, Attachment, Federation, InvitationId, Signature};
+use zoweave_protocol::{
+    AgentId, AgentRecord, Attachment, Federation, InvitationId, ProcessId, Signature, View,
+};
 use zoweave_runtime::Store;
 
 use super::{AgentEntry, Replica};
@@ -32,7 +34,15 @@ impl Replica {
         let mut entry = stored.clone();
         self.apply_own_record(store, &mut entry, record, login_marker);
         if let Some(acting) = entry.acting_attachment.take() {
-            entry.record.merge(&acting.attachment.into());
+            let mut attachment = acting.attachment;
+            // In the record it would pass for this hub's own, which any primary resumes.
+            if View::is_home_number(attachment.epoch.view_number)
+                && attachment.final_version.is_none()
+                && Some(attachment.rank()) > entry.record.attachment.map(Attachment::rank)
+            {
+                attachment.process_id = ProcessId::MAX;
+            }
+            entry.record.merge(&attachment.into());
         }
         self.put_entry(store, Some(&stored), &entry);
     }

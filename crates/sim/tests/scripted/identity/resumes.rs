@@ -3,10 +3,10 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use zoweave_protocol::StateVersion;
 use zoweave_protocol::mutation::{Rule, assert_rule_is_needed};
 use zoweave_protocol::wire::group::{AgentUpdate, Authority, GroupBody, GroupFrame, GroupRequest};
 use zoweave_protocol::wire::session::{NodeState, ProcessKey, Resume, Verdict};
+use zoweave_protocol::{StateVersion, View};
 use zoweave_runtime::LinkId;
 
 use super::pacing::{count_attached_agents, is_idle_grant};
@@ -152,8 +152,17 @@ fn graceful_stop_of_a_node_waits_until_a_majority_stores_its_reports() {
 }
 
 #[test]
-#[should_panic(expected = "bug 73.4: a process without the key is attached")]
 fn attachment_that_an_acting_primary_forged_cannot_be_resumed() {
+    for claims_home_view in [false, true] {
+        for awaits_renewal in [false, true] {
+            let verdict = resume_forged_attachment(claims_home_view, awaits_renewal);
+            assert_eq!(verdict, Verdict::NeedLogin, "{claims_home_view}, {awaits_renewal}");
+        }
+    }
+}
+
+/// A renewal takes the attachment into the home hub's own record.
+fn resume_forged_attachment(claims_home_view: bool, awaits_renewal: bool) -> Verdict {
     let (mut simulation, alice, _) = start_with_agents();
     let tip = simulation.get_agent_info(&alice).tip;
     let (home, keys) = (simulation.hub_id(0), (0..6).map(|hub| simulation.hub_key(hub).clone()));
@@ -170,9 +179,12 @@ fn attachment_that_an_acting_primary_forged_cannot_be_resumed() {
             && let Some(mut attachment) = update.record.attachment
         {
             attachment.epoch.counter += 1;
+            if claims_home_view {
+                attachment.epoch.view_number -= attachment.epoch.view_number % View::NUMBER_STEP;
+            }
             // `join_hub` proves this process.
             attachment.process_id = ProcessKey::from_seed([0; 32]).compute_process_id();
-            filter_epoch.replace(Some(attachment.epoch));
+            filter_epoch.replace(Some((hub, attachment.epoch)));
             proposal.updates = [AgentUpdate { record: attachment.into(), ..update.clone() }].into();
             proposal.record_signatures =
                 certificate.view.sign_attachments(home, &proposal.updates, &keys[hub]);
@@ -182,10 +194,13 @@ fn attachment_that_an_acting_primary_forged_cannot_be_resumed() {
     simulation.restart_host(NODE, StopKind::Graceful);
     simulation.run_for(SECOND);
     simulation.stop_host(NODE, StopKind::Kill);
+    let (forger, epoch) =
+        forged_epoch.take().expect("the acting primary has proposed an attachment");
+    // Its own store has the genuine attachment.
+    simulation.stop_host(Host::Hub(forger), StopKind::Kill);
     simulation.set_drained(0, false);
-    simulation.run_for(5 * SECOND);
+    simulation.run_for(if awaits_renewal { Duration::from_hours(2) } else { 5 * SECOND });
 
-    let epoch = forged_epoch.take().expect("the acting primary has proposed an attachment");
     let invitation = simulation.create_invitation(0);
     let link = join_hub(&mut simulation, invitation).unwrap();
     let version = StateVersion { epoch, counter: 0 };
@@ -193,8 +208,7 @@ fn attachment_that_an_acting_primary_forged_cannot_be_resumed() {
     let resume = Resume { number: 1, agent: alice.id, tip, state };
     simulation.send_frame(link, SessionFrame::Resume(vec![resume]));
 
-    let verdict = wait_for_verdict(&mut simulation, link);
-    assert!(verdict == Verdict::NeedLogin, "bug 73.4: a process without the key is attached");
+    wait_for_verdict(&mut simulation, link)
 }
 
 fn wait_for_verdict(simulation: &mut Simulation, link: LinkId) -> Verdict {

@@ -99,9 +99,7 @@ fn thief_gets_no_announcement_after_the_owner_has_revoked_its_key() {
 }
 
 #[test]
-#[should_panic(expected = "bug 73.3: the thief learns of the mail")]
 fn thief_of_one_agent_gets_no_announcement_for_another() {
     let (mut simulation, thief, bob, carol) = attach_thief();
-    let is_revealed = is_mail_revealed(&mut simulation, (&bob, &carol), &thief);
-    assert!(!is_revealed, "bug 73.3: the thief learns of the mail");
+    assert!(!is_mail_revealed(&mut simulation, (&bob, &carol), &thief));
 }
