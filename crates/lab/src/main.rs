@@ -11,7 +11,7 @@ use zoweave_lab::check::{ExternalFaults, check_history};
 use zoweave_lab::cluster::{Workspace, find_binary};
 use zoweave_lab::history::History;
 use zoweave_lab::hosts::Hosts;
-use zoweave_lab::plan::{NodePlacement, Placement, Plan};
+use zoweave_lab::plan::{HostLayout, NodePlacement, Placement, Plan};
 use zoweave_lab::report::{Report, Summary, render_html};
 use zoweave_lab::run::{build_runtime, run_locally, run_on_host};
 use zoweave_lab::scenario::Scenario;
@@ -37,14 +37,37 @@ enum Command {
     Check(CheckArguments),
     /// Print the report for the summaries that `check --hosts` wrote on each host
     Merge(MergeArguments),
+    /// Print the area, region and processes of each host
+    Layout(LayoutArguments),
 }
 
 #[derive(clap::Args)]
-struct RunArguments {
+struct PlanArguments {
     scenario: PathBuf,
     /// Use the [network] table of this file, such as another scenario
     #[arg(long, value_name = "FILE")]
     network: Option<PathBuf>,
+    /// Scale the scenario to this many hubs, at the same load per hub
+    #[arg(long, value_name = "COUNT")]
+    hubs: Option<u32>,
+    /// Where each hub's nodes run, unless the scenario has dedicated hosts for them
+    #[arg(long, value_enum, default_value_t, help_heading = MULTI_HOST_HEADING)]
+    node_placement: NodePlacement,
+}
+
+#[derive(clap::Args)]
+struct LayoutArguments {
+    #[command(flatten)]
+    plan: PlanArguments,
+    /// How many hosts the run has
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(2..=65_536))]
+    host_count: u32,
+}
+
+#[derive(clap::Args)]
+struct RunArguments {
+    #[command(flatten)]
+    plan: PlanArguments,
     /// Keep the history in this file
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
@@ -68,9 +91,6 @@ struct RunArguments {
     /// Instead of --start-time: time 0 is this long after host 0's lab starts, such as 90s
     #[arg(long, group = "start", requires = "host_index", value_name = "DURATION", help_heading = MULTI_HOST_HEADING)]
     start_after: Option<humantime::Duration>,
-    /// Where each hub's nodes run
-    #[arg(long, value_enum, default_value_t, help_heading = MULTI_HOST_HEADING)]
-    node_placement: NodePlacement,
     /// The region of each of --hosts, as hints for the choice of cosigners; a shorter list repeats
     #[arg(long, requires = "host_index", value_delimiter = ',', value_name = "REGION,...", help_heading = MULTI_HOST_HEADING)]
     regions: Vec<String>,
@@ -127,6 +147,7 @@ fn main() -> ExitCode {
         Command::Run(arguments) => run_scenario(arguments),
         Command::Check(arguments) => check_histories(arguments),
         Command::Merge(arguments) => merge_summaries(&arguments),
+        Command::Layout(arguments) => print_layout(&arguments).map(|()| true),
     };
     match result {
         Ok(passed) => ExitCode::from(u8::from(!passed)),
@@ -140,11 +161,13 @@ fn main() -> ExitCode {
 fn run_scenario(arguments: RunArguments) -> Result<bool> {
     let HostArguments { hosts, base_port } = arguments.host_arguments;
     ensure!(hosts.is_empty() == arguments.host_index.is_none(), "--hosts needs --host-index");
-    let placement =
-        Placement { host_count: hosts.len().max(1) as u32, nodes: arguments.node_placement };
+    let plan = Arc::new(load_plan(&arguments.plan, hosts.len().max(1) as u32)?);
+    ensure!(
+        arguments.regions.is_empty() || plan.scenario.placement.regions_per_area.is_none(),
+        "--regions and the scenario's regions_per_area exclude each other"
+    );
     let create_hosts = |index| Hosts::new(hosts, index, base_port)?.with_regions(arguments.regions);
     let hosts = arguments.host_index.map(create_hosts).transpose()?;
-    let plan = Arc::new(load_plan(&arguments.scenario, arguments.network.as_deref(), placement)?);
     let binary = arguments.binary.map_or_else(find_binary, Ok)?;
     let workspace = Arc::new(Workspace::new(&binary, arguments.directory.as_deref())?);
     let history_path =
@@ -187,14 +210,30 @@ fn run_scenario(arguments: RunArguments) -> Result<bool> {
     )
 }
 
-fn load_plan(path: &Path, network_path: Option<&Path>, placement: Placement) -> Result<Plan> {
+fn print_layout(arguments: &LayoutArguments) -> Result<()> {
+    let plan = load_plan(&arguments.plan, arguments.host_count)?;
+    println!("host\tarea\tregion\tnodes\tagents\thubs");
+    for (index, host) in plan.topology.list_real_hosts().iter().enumerate() {
+        let HostLayout { area_index, region, hubs, node_count, agent_count } = host;
+        let [area, region] = [plan.scenario.areas.get_name(*area_index), region.as_deref()]
+            .map(|name| name.unwrap_or("-").escape_debug());
+        println!("{index}\t{area}\t{region}\t{node_count}\t{agent_count}\t{hubs:?}");
+    }
+    Ok(())
+}
+
+fn load_plan(arguments: &PlanArguments, host_count: u32) -> Result<Plan> {
+    let path = &arguments.scenario;
     let mut text = read_text(path)?;
-    if let Some(network_path) = network_path {
+    if let Some(network_path) = &arguments.network {
         text = replace_network(&text, &read_text(network_path)?).with_context(|| {
             format!("cannot add the [network] of {} to {}", network_path.display(), path.display())
         })?;
     }
-    let plan = Scenario::parse(&text).and_then(|scenario| {
+    let plan = Scenario::parse(&text).and_then(|mut scenario| {
+        if let Some(hub_count) = arguments.hubs {
+            scenario = scenario.scale_to_hub_count(hub_count)?;
+        }
         // A misspelled metric should fail now, not after the run.
         Report::new(&scenario, &Summary::default())?;
         for table in scenario.list_unreachable_tables() {
@@ -202,7 +241,7 @@ fn load_plan(path: &Path, network_path: Option<&Path>, placement: Placement) -> 
                 "warning: {table} will not run, because it starts after the scenario's duration"
             );
         }
-        Plan::new(scenario, placement)
+        Plan::new(scenario, Placement { host_count, nodes: arguments.node_placement })
     });
     plan.with_context(|| format!("invalid scenario {}", path.display()))
 }

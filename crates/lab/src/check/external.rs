@@ -92,7 +92,8 @@ fn apply_fault(
         faults.add_takeover(replica.node, interval.start);
     }
     for process in topology.list_processes(host) {
-        let is_beside_hub = matches!(process, ProcessKey::Node(_))
+        let is_beside_hub = matches!(process, ProcessKey::Node(node)
+            if topology.get_host(ProcessKey::Hub(topology.get_node(node).hub)) == host)
             && topology.placement.nodes == NodePlacement::WithHub
             && !topology.has_replicas();
         let process_faults = faults.get_mut(process);

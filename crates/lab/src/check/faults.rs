@@ -77,6 +77,11 @@ impl Intervals {
         self.0.iter().any(|interval| interval.start <= end && start < interval.end)
     }
 
+    /// Returns the latest end of an interval within `start..=end`.
+    pub fn find_last_end(&self, start: Time, end: Time) -> Option<Time> {
+        self.0.iter().map(|interval| interval.end).filter(|time| (start..=end).contains(time)).max()
+    }
+
     /// Returns the start of each interval that has lasted `duration` by `end`.
     pub fn list_starts(&self, duration: Time, end: Time) -> impl Iterator<Item = Time> {
         let has_lasted =

@@ -54,6 +54,7 @@ pub fn check_history(
     let summary = Summary {
         scenario: plan.scenario.text.clone(),
         host_count,
+        host_layouts: plan.topology.list_real_hosts().to_vec(),
         hosts,
         lost_hosts: (0..host_count).filter(|&host| external_faults.is_lost(host)).collect(),
         end: index.end_times.values().copied().max().unwrap_or(0),
@@ -126,7 +127,8 @@ impl Checker<'_> {
             let periods = self.summary.period_usage.entry(kind.clone()).or_default();
             periods.entry(period).or_default().merge_from(peak);
         }
-        for ((kind, _), totals) in resources {
+        for ((kind, host), totals) in resources {
+            self.summary.host_resources.entry(host).or_default().merge_from(totals);
             self.summary.add_resources(kind, totals);
         }
         for host in index.hosts.iter().filter(|host| !index.end_times.contains_key(host)) {

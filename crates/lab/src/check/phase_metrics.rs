@@ -1,5 +1,7 @@
 //! Each phase's waits beside the network's minimum, and the resources that it used.
 
+use std::collections::BTreeSet;
+
 use zoweave_protocol::collections::HashMap;
 
 use super::Checker;
@@ -7,7 +9,7 @@ use super::faults::Intervals;
 use super::index::MessageRecords;
 use crate::history::{Answer, NEVER, Record, Submission, Time, convert_to_time};
 use crate::plan::{MessageNumber, Plan, ProcessKey, find_phase, list_phases};
-use crate::report::{HubWaits, LongestWait, Merge, compute_limits};
+use crate::report::{HostWaits, HubWaits, LongestWait, Merge, compute_limits};
 use crate::scenario::Action;
 
 impl Checker<'_> {
@@ -39,6 +41,12 @@ impl Checker<'_> {
             let waits = phase.traffic.entry(traffic_index).or_default();
             waits.handler_latency.add_value(handler_latency);
             waits.latency.add_value(latency);
+            let nodes = [node, index.topology.find_node(recipient)].map(ProcessKey::Node);
+            waits.online_latency.add_value(delivered.map(|time| {
+                let outages = nodes.iter().map(|&node| &index.faults.get(node).not_running);
+                let returns = outages.filter_map(|outage| outage.find_last_end(scheduled, time));
+                time - returns.max().unwrap_or(scheduled)
+            }));
             waits.overhead.add_value(overhead);
             if !is_first_contact {
                 waits.known_overhead.add_value(overhead);
@@ -56,8 +64,19 @@ impl Checker<'_> {
                 (faults.chain(slowdowns.get(process)))
                     .any(|intervals| intervals.overlaps(scheduled, delivered.unwrap_or(NEVER)))
             };
-            let nodes = [node, index.topology.find_node(recipient)].map(ProcessKey::Node);
             let mut processes = [hub, peer].map(ProcessKey::Hub).into_iter().chain(nodes);
+            if !plan.topology.list_real_hosts().is_empty() {
+                let hosts = processes.clone().map(|process| plan.topology.get_host(process));
+                let waits = HostWaits {
+                    message_count: 1,
+                    total_wait: (finished.or(index.get_end_time(node)))
+                        .map_or(0, |time| time - scheduled),
+                    longest_wait: latency.unwrap_or(NEVER),
+                };
+                for host in BTreeSet::from_iter(hosts) {
+                    phase.hosts.entry(host).or_default().merge_from(waits);
+                }
+            }
             phase.hubs.entry(hub).or_default().merge_from(HubWaits {
                 message_count: 1,
                 finished: end,

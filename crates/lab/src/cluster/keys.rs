@@ -154,9 +154,10 @@ pub fn derive_agent_ids(seed: u64, topology: &Topology, node: u32) -> Vec<(u32, 
 
 /// The failure domain keeps its default, which is the hub's host.
 fn build_location(plan: &Plan, hosts: Option<&Hosts>, hub: u32) -> HubLocation {
-    let area = plan.find_area(hub);
+    let (area, host) = (plan.find_area(hub), plan.topology.get_host(ProcessKey::Hub(hub)));
+    let region = hosts.and_then(|hosts| hosts.find_region(host)).map(str::to_owned);
     HubLocation {
-        region: hosts.and_then(|hosts| hosts.find_region(hub)).or(area).map(str::to_owned),
+        region: region.or_else(|| plan.topology.layout.get_hub_host(hub).region.clone()),
         area: area.filter(|_| plan.scenario.areas.has_area_hints).map(str::to_owned),
         failure_domain: None,
     }

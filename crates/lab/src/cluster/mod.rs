@@ -62,7 +62,7 @@ impl Cluster {
         let host = hosts.map_or(0, |hosts| hosts.index);
         let mut addresses = LoopbackAddresses::new();
         let choose_addresses = |hub| match hosts {
-            Some(hosts) => hosts.get_hub_addresses(hub),
+            Some(hosts) => hosts.get_hub_addresses(&plan.topology, hub),
             None => addresses.reserve_address().map(|address| (address, address.to_string())),
         };
         let (listen_addresses, dial_addresses): (Vec<SocketAddr>, Vec<String>) =

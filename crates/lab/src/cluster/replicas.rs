@@ -17,7 +17,7 @@ use super::addresses::LoopbackAddresses;
 use super::{Keys, Process};
 use crate::history::{Change, MILLISECOND, Time};
 use crate::hosts::Hosts;
-use crate::plan::{ReplicaKey, Topology};
+use crate::plan::{ProcessKey, ReplicaKey, Topology};
 
 pub const STATUS_PATH: &str = "/v1/replicas";
 const ROLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -42,8 +42,10 @@ impl ReplicaDirectory {
         hosts: Option<&Hosts>,
         loopback: &mut LoopbackAddresses,
     ) -> Result<Self> {
-        let host_count = topology.placement.host_count;
-        let mut port_counts = vec![topology.hub_count.div_ceil(host_count); host_count as usize];
+        let mut port_counts = vec![0; topology.placement.host_count as usize];
+        for hub in (0..topology.hub_count).map(ProcessKey::Hub) {
+            port_counts[topology.get_host(hub) as usize] += 1;
+        }
         let mut reserve_endpoint = |host: u32| match hosts {
             Some(hosts) => {
                 port_counts[host as usize] += 1;

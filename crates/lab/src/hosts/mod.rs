@@ -11,6 +11,8 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, Result, ensure};
 
+use crate::plan::{ProcessKey, Topology};
+
 #[derive(Debug, Clone)]
 pub struct Hosts {
     /// Names or IPv4 addresses, in the same order on every host.
@@ -41,8 +43,8 @@ impl Hosts {
         Ok(Self { regions, ..self })
     }
 
-    pub fn find_region(&self, hub: u32) -> Option<&str> {
-        self.regions.iter().cycle().nth((hub % self.count()) as usize).map(String::as_str)
+    pub fn find_region(&self, host: u32) -> Option<&str> {
+        self.regions.iter().cycle().nth(host as usize).map(String::as_str)
     }
 
     pub fn count(&self) -> u32 {
@@ -50,8 +52,11 @@ impl Hosts {
     }
 
     /// Returns the address that the hub listens on if it runs here, and the one that others dial.
-    pub fn get_hub_addresses(&self, hub: u32) -> Result<(SocketAddr, String)> {
-        self.get_addresses(hub % self.count(), 1 + hub / self.count())
+    pub fn get_hub_addresses(&self, topology: &Topology, hub: u32) -> Result<(SocketAddr, String)> {
+        let host = topology.get_host(ProcessKey::Hub(hub));
+        let earlier_hubs =
+            (0..hub).filter(|&other| topology.get_host(ProcessKey::Hub(other)) == host);
+        self.get_addresses(host, 1 + earlier_hubs.count() as u32)
     }
 
     /// As [`Self::get_hub_addresses`], for the port of `host` that is `offset` after the lab's own.

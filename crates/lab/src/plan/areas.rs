@@ -30,9 +30,6 @@ impl Plan {
     }
 
     fn get_area_index(&self, hub: u32) -> u32 {
-        match self.topology.placement.host_count {
-            1 => hub,
-            _ => self.topology.get_host(ProcessKey::Hub(hub)),
-        }
+        self.topology.layout.get_hub_host(hub).area_index
     }
 }

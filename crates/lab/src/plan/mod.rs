@@ -2,6 +2,7 @@
 //! so every host of a run computes the same one without communication.
 
 mod areas;
+mod layout;
 mod phases;
 pub mod random;
 mod selection;
@@ -16,10 +17,11 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Zipf;
 
+pub use self::layout::{HostLayout, Layout, NodePlacement, Placement};
 pub use self::phases::{Phase, find_phase, list_phases};
 use self::random::{PlanRng, Ranking, derive_rng};
 use self::selection::{Resolver, SelectorUse};
-pub use self::topology::{NodeLayout, NodePlacement, Placement, ProcessKey, ReplicaKey, Topology};
+pub use self::topology::{NodeLayout, ProcessKey, ReplicaKey, Topology};
 pub use self::traffic::{MessageNumber, MessageStream, PlannedMessage, TrafficPlan, draw_size};
 use crate::scenario::{Action, HistoryLength, Scenario, ScenarioError};
 
@@ -54,7 +56,7 @@ pub struct Step {
 
 impl Plan {
     pub fn new(scenario: Scenario, placement: Placement) -> Result<Self, ScenarioError> {
-        let mut resolver = Resolver::new(&scenario, Topology::new(&scenario.topology, placement));
+        let mut resolver = Resolver::new(&scenario, Topology::new(&scenario, placement)?);
         let mut steps = Vec::new();
         for mut step in list_repetitions(&scenario) {
             resolve_targets(&scenario, &mut resolver, &mut step)?;

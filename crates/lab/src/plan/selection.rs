@@ -9,7 +9,7 @@ use rand::seq::SliceRandom;
 
 use super::random::{PlanRng, Ranking, derive_rng};
 use super::{ProcessKey, Topology};
-use crate::scenario::{Action, HubSelector, Scenario, ScenarioError, Selector, Traffic};
+use crate::scenario::{Action, HubFilter, HubSelector, Scenario, ScenarioError, Selector, Traffic};
 
 /// One selector in the scenario file.
 #[derive(Clone)]
@@ -191,6 +191,11 @@ impl<'a> Resolver<'a> {
             let hubs = self.select_hubs(location, hubs, rng, |_| true)?;
             nodes.retain(|instances| hubs.contains(&self.topology.find_hub(instances[0])));
         }
+        let hosts = self.select_hosts(location, selector.region.as_deref(), selector.host)?;
+        nodes.retain(|instances| {
+            hosts
+                .contains(&self.topology.get_layout_host(ProcessKey::Node(find_node(instances[0]))))
+        });
         if !selector.is_sample() {
             return Ok(nodes.concat());
         }
@@ -217,6 +222,26 @@ impl<'a> Resolver<'a> {
         Ok(instances)
     }
 
+    /// Returns the hosts that match both `region` and `host`.
+    fn select_hosts(
+        &self,
+        location: &str,
+        region: Option<&str>,
+        host: Option<u32>,
+    ) -> Result<BTreeSet<u32>, ScenarioError> {
+        let all_hosts = &self.topology.layout.hosts;
+        let hosts = BTreeSet::from_iter((0..).zip(all_hosts).filter_map(|(index, layout)| {
+            let is_match = host.is_none_or(|host| host == index)
+                && region.is_none_or(|region| layout.is_in_region(region));
+            is_match.then_some(index)
+        }));
+        if hosts.is_empty() {
+            let problem = format!("region and host match none of the {} hosts", all_hosts.len());
+            return Err(ScenarioError::new(location, problem));
+        }
+        Ok(hosts)
+    }
+
     /// Returns hubs in ascending order. A sample is drawn among those for which `is_eligible` holds.
     pub fn select_hubs(
         &self,
@@ -229,13 +254,19 @@ impl<'a> Resolver<'a> {
         let create_error = |problem: String| ScenarioError::new(location, problem);
         let mut hubs = match *selector {
             HubSelector::Indexes(ref indexes) => indexes.clone(),
-            HubSelector::Filter { operator: Some(operator), .. } if operator >= operator_count => {
+            HubSelector::Filter(HubFilter { operator: Some(operator), .. })
+                if operator >= operator_count =>
+            {
                 let problem = format!("operator = {operator}, but operators = {operator_count}");
                 return Err(create_error(problem));
             }
-            HubSelector::Filter { count, operator } => {
+            HubSelector::Filter(HubFilter { count, operator, ref region, host }) => {
+                let hosts = self.select_hosts(location, region.as_deref(), host)?;
                 let mut hubs: Vec<u32> = (0..hub_count)
                     .filter(|hub| operator.is_none_or(|operator| hub % operator_count == operator))
+                    .filter(|&hub| {
+                        hosts.contains(&self.topology.get_layout_host(ProcessKey::Hub(hub)))
+                    })
                     .filter(|&hub| count.is_none() || is_eligible(hub))
                     .collect();
                 hubs.shuffle(rng);

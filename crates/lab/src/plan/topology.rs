@@ -1,4 +1,4 @@
-//! Numbers the hubs, nodes and agents, and assigns them to hosts.
+//! Numbers the hubs, nodes and agents.
 //!
 //! An *instance* is one node's copy of an agent. Instance `i` is agent `i` on its original node.
 //! The instances of clones follow the last agent.
@@ -8,7 +8,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use zoweave_launcher::Role;
 
-use crate::scenario::TopologySection;
+use super::{HostLayout, Layout, Placement};
+use crate::scenario::{Scenario, ScenarioError, TopologySection};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -24,25 +25,6 @@ pub struct ReplicaKey {
     pub index: u32,
 }
 
-/// How the processes are divided among hosts. Hub `i` runs on host `i % host_count`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Placement {
-    pub host_count: u32,
-    pub nodes: NodePlacement,
-}
-
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
-#[serde(rename_all = "kebab-case")]
-pub enum NodePlacement {
-    /// On the home hub's host.
-    #[default]
-    WithHub,
-    /// On the host after the home hub's, so that a hub and its nodes fail separately.
-    NextHost,
-    /// On all hosts in turn.
-    Spread,
-}
-
 #[derive(Debug, Clone)]
 pub struct Topology {
     pub hub_count: u32,
@@ -50,6 +32,7 @@ pub struct Topology {
     pub agent_count: u32,
     pub replicas_per_node: u32,
     pub placement: Placement,
+    pub layout: Layout,
     /// Ordered by hub, followed by the clones.
     pub nodes: Vec<NodeLayout>,
 }
@@ -63,12 +46,9 @@ pub struct NodeLayout {
     pub clone_of: Option<u32>,
 }
 
-impl Placement {
-    pub const SINGLE_HOST: Self = Self { host_count: 1, nodes: NodePlacement::WithHub };
-}
-
 impl Topology {
-    pub fn new(section: &TopologySection, placement: Placement) -> Self {
+    pub fn new(scenario: &Scenario, placement: Placement) -> Result<Self, ScenarioError> {
+        let section = &scenario.topology;
         let mut nodes = Vec::new();
         let mut next_agent = 0;
         for (hub, agent_count) in (0..).zip(compute_hub_sizes(section)) {
@@ -80,14 +60,15 @@ impl Topology {
                 nodes.push(NodeLayout { hub, instances: agents.clone(), agents, clone_of: None });
             }
         }
-        Self {
+        Ok(Self {
             hub_count: section.hubs,
             operator_count: section.operators.unwrap_or(section.hubs),
             agent_count: section.agents,
             replicas_per_node: section.replicas_per_node,
             placement,
+            layout: Layout::new(scenario, placement, &nodes)?,
             nodes,
-        }
+        })
     }
 
     /// Returns the index of the new node.
@@ -138,19 +119,22 @@ impl Topology {
 
     /// Of a node with replicas, it returns the host of the application.
     pub fn get_host(&self, process: ProcessKey) -> u32 {
-        let index = match (process, self.placement.nodes) {
-            (ProcessKey::Hub(hub), _) => hub,
-            (ProcessKey::Node(node), nodes) => {
-                let layout = self.get_node(node);
-                match (layout.clone_of, nodes) {
-                    (Some(original), _) => self.get_host(ProcessKey::Node(original)),
-                    (None, NodePlacement::WithHub) => layout.hub,
-                    (None, NodePlacement::NextHost) => layout.hub + 1,
-                    (None, NodePlacement::Spread) => node,
-                }
+        if self.placement.host_count == 1 { 0 } else { self.get_layout_host(process) }
+    }
+
+    /// Differs from [`Self::get_host`] only in a run on one host.
+    pub fn get_layout_host(&self, process: ProcessKey) -> u32 {
+        match process {
+            ProcessKey::Hub(hub) => self.layout.hub_hosts[hub as usize],
+            ProcessKey::Node(node) => {
+                self.layout.node_hosts[self.get_node(node).clone_of.unwrap_or(node) as usize]
             }
-        };
-        index % self.placement.host_count
+        }
+    }
+
+    /// Returns none for a run on one host.
+    pub fn list_real_hosts(&self) -> &[HostLayout] {
+        if self.placement.host_count == 1 { &[] } else { &self.layout.hosts }
     }
 
     pub fn has_replicas(&self) -> bool {

@@ -1,6 +1,7 @@
 //! Turns the checker's summary into the report: JSON, a table and an HTML timeline.
 
 mod histogram;
+mod hosts;
 mod html;
 mod periods;
 mod phase_tables;
@@ -15,6 +16,7 @@ use serde::Serialize;
 use serde_json::Value;
 
 pub use self::histogram::{Histogram, Percentiles};
+pub use self::hosts::{HostReport, HostWaits};
 pub use self::html::render_html;
 pub use self::periods::{PeakUsage, PeriodReport, find_period};
 pub use self::phases::{HubWaits, LongestWait, PhaseReport, compute_limits};
@@ -58,6 +60,8 @@ pub struct Report {
     pub rotation_ms: Percentiles,
     pub impersonation: Impersonation,
     pub resources: BTreeMap<&'static str, ResourceTotals>,
+    /// Empty for a run on one host.
+    pub hosts: Vec<HostReport>,
     /// Empty for a short run, like `growth`.
     pub periods: Vec<PeriodReport>,
     pub growth: BTreeMap<String, f64>,
@@ -111,7 +115,7 @@ impl Report {
         let empty_phase = PhaseSummary::default();
         let build_phase = |(index, phase): (usize, &Phase)| {
             let totals = summary.phases.get(&index).unwrap_or(&empty_phase);
-            (phase.name.clone(), PhaseReport::new(scenario, summary.host_count, phase, totals))
+            (phase.name.clone(), PhaseReport::new(scenario, &summary.host_layouts, phase, totals))
         };
         let periods = periods::build_periods(scenario, summary);
         let mut report = Self {
@@ -139,6 +143,7 @@ impl Report {
             rotation_ms: summary.rotation.compute_percentiles(),
             impersonation: summary.impersonation,
             resources: ["hub", "node", "lab"].map(|kind| (kind, get_resources(kind))).into(),
+            hosts: hosts::build_host_reports(summary, convert_to_time(scenario.duration)),
             growth: periods::compute_growth(&periods),
             periods,
             expectations: Vec::new(),

@@ -1,16 +1,18 @@
 //! The tables that show where the time goes in each phase.
 
+use super::hosts::HostLoad;
 use super::phases::{HubSpread, LastHub, MachineShares, PhaseReport};
 use super::text::{Table, build_row, format_milliseconds};
 use super::{Percentiles, Report};
 
 impl Report {
-    pub(super) fn build_phase_tables(&self) -> [Table; 6] {
+    pub(super) fn build_phase_tables(&self) -> [Table; 7] {
         [
             self.build_wait_table(),
             self.build_traffic_wait_table(),
             self.build_hub_table(),
             self.build_last_hub_table(),
+            self.build_last_host_table(),
             self.build_machine_table(),
             self.build_cost_table(),
         ]
@@ -44,6 +46,7 @@ impl Report {
             "limit",
             "in one area",
             "longest",
+            "while online",
         ];
         self.build_phase_table(&header, |phase| {
             let waits = &phase.waits;
@@ -57,6 +60,7 @@ impl Report {
                 format_percentiles(phase.limit_ms),
                 format_percentiles(waits.local_latency_ms),
                 format_milliseconds(waits.latency_ms.max),
+                format_milliseconds(waits.online_latency_ms.max),
             ]]
         })
     }
@@ -120,6 +124,14 @@ impl Report {
         })
     }
 
+    fn build_last_host_table(&self) -> Table {
+        let header = [build_row!["last hosts", "host"], HostLoad::build_header()].concat();
+        self.build_phase_table(&Vec::from_iter(header.iter().map(String::as_str)), |phase| {
+            let hosts = phase.last_hosts.iter();
+            Vec::from_iter(hosts.map(|host| [build_row![host.host], host.build_cells()].concat()))
+        })
+    }
+
     fn build_machine_table(&self) -> Table {
         let header = ["machines", "computing", "kernel and sending", "disk wait", "stolen", "idle"];
         self.build_phase_table(&header, |phase| {
@@ -159,6 +171,6 @@ fn format_percentiles(Percentiles { count, p50, p99, .. }: Percentiles) -> Strin
     if count == 0 { "-".to_owned() } else { [p50, p99].map(format_milliseconds).join("; ") }
 }
 
-fn format_share(share: f64) -> String {
+pub(super) fn format_share(share: f64) -> String {
     format!("{:.0}%", share * 100.0)
 }

@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::hosts::{HostLoad, HostWaits, list_last_hosts};
 use super::summary::{Merge, merge_fields};
 use super::{Histogram, Percentiles};
 use crate::history::{Counter, Counts, MILLISECOND, NEVER, SECOND, Time, convert_to_time};
-use crate::plan::{Phase, ProcessKey};
+use crate::plan::{HostLayout, Phase, ProcessKey};
 use crate::scenario::Scenario;
 
 /// The sender's node, a majority of its group, the recipient's node and a majority of its group.
@@ -27,6 +28,8 @@ pub struct PhaseSummary {
     pub limit: Histogram,
     /// The same messages by the sender's hub.
     pub hubs: BTreeMap<u32, HubWaits>,
+    /// Empty for a run on one host.
+    pub hosts: BTreeMap<u32, HostWaits>,
     /// The messages that became `delivered` during the phase.
     pub delivered_count: u64,
     /// By the kind of the `usage` record, then by host.
@@ -40,6 +43,7 @@ pub struct Waits {
     pub overhead: Histogram,
     pub known_overhead: Histogram,
     pub local_latency: Histogram,
+    pub online_latency: Histogram,
 }
 
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
@@ -74,6 +78,7 @@ pub struct PhaseReport {
     pub hub_finish_ms: HubSpread,
     pub hub_longest_wait_ms: HubSpread,
     pub last_hubs: Vec<LastHub>,
+    pub last_hosts: Vec<HostLoad>,
     pub machines: MachineReport,
     pub per_message: BTreeMap<&'static str, ProcessReport>,
 }
@@ -85,6 +90,7 @@ pub struct WaitReport {
     pub overhead_ms: Percentiles,
     pub known_overhead_ms: Percentiles,
     pub local_latency_ms: Percentiles,
+    pub online_latency_ms: Percentiles,
 }
 
 /// Percentiles over the hubs, in milliseconds. `None` is infinite.
@@ -160,7 +166,7 @@ pub(super) fn describe_limit(scenario: &Scenario) -> String {
 impl PhaseReport {
     pub(super) fn new(
         scenario: &Scenario,
-        host_count: u32,
+        hosts: &[HostLayout],
         phase: &Phase,
         summary: &PhaseSummary,
     ) -> Self {
@@ -199,7 +205,8 @@ impl PhaseReport {
             hub_longest_wait_ms: HubSpread::new(
                 hubs().map(|hub| filter_finite(hub.longest_wait.latency)),
             ),
-            last_hubs: summary.list_last_hubs(host_count),
+            last_hubs: summary.list_last_hubs(hosts),
+            last_hosts: list_last_hosts(summary, phase.end - phase.start),
             machines: MachineReport {
                 shares: MachineShares::new(&machine_counts),
                 flushes_per_message: divide_count(&machine_counts, Counter::Flushes),
@@ -215,11 +222,11 @@ impl PhaseSummary {
         Merge::merge_all(self.usage.get(kind).into_iter().flat_map(BTreeMap::values).cloned())
     }
 
-    fn list_last_hubs(&self, host_count: u32) -> Vec<LastHub> {
+    fn list_last_hubs(&self, hosts: &[HostLayout]) -> Vec<LastHub> {
         let total_count = self.hubs.values().map(|waits| waits.message_count).sum();
         let measure_machine = |hub: u32| {
-            let hosts = self.usage.get("machine");
-            let counts = hosts.and_then(|hosts| hosts.get(&hub.checked_rem(host_count)?));
+            let host = hosts.iter().position(|host| host.hubs.contains(&hub)).unwrap_or(0);
+            let counts = self.usage.get("machine").and_then(|usage| usage.get(&(host as u32)));
             MachineShares::new(counts.unwrap_or(&Counts::new()))
         };
         let describe_hub = |(&hub, waits): (&u32, &HubWaits)| {
@@ -252,6 +259,7 @@ impl WaitReport {
             overhead_ms: waits.overhead.compute_percentiles(),
             known_overhead_ms: waits.known_overhead.compute_percentiles(),
             local_latency_ms: waits.local_latency.compute_percentiles(),
+            online_latency_ms: waits.online_latency.compute_percentiles(),
         }
     }
 }
@@ -266,7 +274,7 @@ impl HubSpread {
 }
 
 impl MachineShares {
-    fn new(counts: &Counts) -> Self {
+    pub(super) fn new(counts: &Counts) -> Self {
         let ticks = Counter::TICKS.map(|counter| get_count(counts, counter));
         let [computing, kernel, disk_wait, stolen, idle] =
             ticks.map(|tick_count| divide_counts(tick_count, ticks.iter().sum()));
@@ -276,14 +284,14 @@ impl MachineShares {
 
 impl Merge for PhaseSummary {
     fn merge_from(&mut self, other: Self) {
-        merge_fields!(self, other: traffic, handler_limit, limit, hubs, delivered_count, usage);
+        merge_fields!(self, other: traffic, handler_limit, limit, hubs, hosts, delivered_count, usage);
     }
 }
 
 impl Merge for Waits {
     fn merge_from(&mut self, other: Self) {
         merge_fields!(self, other: handler_latency, latency, overhead, known_overhead,
-            local_latency);
+            local_latency, online_latency);
     }
 }
 
@@ -300,7 +308,7 @@ fn get_count(counts: &Counts, counter: Counter) -> u64 {
 }
 
 /// Returns 0 if `divisor` is 0.
-fn divide_counts(dividend: u64, divisor: u64) -> f64 {
+pub(super) fn divide_counts(dividend: u64, divisor: u64) -> f64 {
     if divisor == 0 { 0.0 } else { dividend as f64 / divisor as f64 }
 }
 

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::phases::PhaseSummary;
 use super::{Histogram, PeakUsage};
 use crate::history::{Marker, Time};
+use crate::plan::HostLayout;
 
 /// Keeps the report readable, and a summary small, when one fault causes thousands of findings.
 const MAX_EXAMPLES_PER_PROBLEM: usize = 5;
@@ -43,6 +44,8 @@ pub struct Summary {
     /// The scenario file's text.
     pub scenario: String,
     pub host_count: u32,
+    /// Empty for a run on one host.
+    pub host_layouts: Vec<HostLayout>,
     /// The hosts whose agents this summary covers.
     pub hosts: BTreeSet<u32>,
     /// The hosts that were lost with their histories.
@@ -67,6 +70,7 @@ pub struct Summary {
     pub rotation: Histogram,
     pub impersonation: Impersonation,
     pub resources: BTreeMap<String, ResourceTotals>,
+    pub host_resources: BTreeMap<u32, ResourceTotals>,
     /// By kind, then by the period's index.
     pub period_usage: BTreeMap<String, BTreeMap<usize, PeakUsage>>,
     pub markers: BTreeSet<Marker>,
@@ -178,7 +182,7 @@ impl Summary {
         }
         merge_fields!(self, other: checked, unchecked_message_count, alerts, traffic, recovery,
             notice_recovery, mailboxes, revocation, rotation, impersonation, resources,
-            alert_timeline, exemptions, phases, period_usage);
+            alert_timeline, exemptions, phases, period_usage, host_resources);
         Ok(())
     }
 

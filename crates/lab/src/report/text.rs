@@ -31,6 +31,7 @@ impl Report {
             self.build_exemption_table(),
             self.build_forgery_table(),
             self.build_resource_table(),
+            self.build_host_table(),
             build_period_table(&self.periods),
         ];
         let tables = tables.into_iter().chain(self.build_phase_tables());
@@ -102,6 +103,9 @@ impl Report {
             add_duration(&format!("{name}: submit delay"), traffic.submit_delay_ms);
             add_duration(&format!("{name}: handler latency"), traffic.waits.handler_latency_ms);
             add_duration(&format!("{name}: latency"), traffic.waits.latency_ms);
+            if traffic.waits.online_latency_ms != traffic.waits.latency_ms {
+                add_duration(&format!("{name}: online latency"), traffic.waits.online_latency_ms);
+            }
             if traffic.backpressure_refusals > 0 {
                 add_duration(&format!("{name}: accepted latency"), traffic.accepted_latency_ms);
             }

@@ -2,6 +2,8 @@
 
 mod event;
 mod network;
+mod placement;
+mod scaling;
 mod selector;
 mod validation;
 
@@ -16,7 +18,8 @@ use zoweave_protocol::settings::{MAX_MESSAGE_TTL, SettingError, SettingOverrides
 
 pub use self::event::{Action, Event};
 pub use self::network::Areas;
-pub use self::selector::{DistributionKind, HubSelector, Selector};
+pub use self::placement::PlacementSection;
+pub use self::selector::{DistributionKind, HubFilter, HubSelector, Selector};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ScenarioError {
@@ -41,6 +44,8 @@ pub struct Scenario {
     pub topology: TopologySection,
     #[serde(default, rename = "network")]
     pub areas: Areas,
+    #[serde(default)]
+    pub placement: PlacementSection,
     #[serde(default, rename = "settings")]
     setting_section: SettingSection,
     #[serde(default)]

@@ -39,6 +39,11 @@ impl Areas {
         Some(&self.names[(index as usize).checked_rem(self.names.len())?])
     }
 
+    /// Counts a repeated name each time.
+    pub fn count(&self) -> u32 {
+        self.names.len() as u32
+    }
+
     pub fn get_round_trip(&self, left: u32, right: u32) -> Duration {
         match self.names.len() {
             0 => Duration::ZERO,

@@ -9,6 +9,8 @@ use serde::{Deserialize, Deserializer};
 #[serde(default, deny_unknown_fields)]
 pub struct Selector {
     pub hubs: Option<HubSelector>,
+    pub region: Option<String>,
+    pub host: Option<u32>,
     pub count: Option<u32>,
     pub fraction: Option<f64>,
     pub whole_nodes: bool,
@@ -28,13 +30,26 @@ pub enum DistributionKind {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum HubSelector {
     Indexes(Vec<u32>),
-    Filter { count: Option<u32>, operator: Option<u32> },
+    Filter(HubFilter),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HubFilter {
+    pub count: Option<u32>,
+    pub operator: Option<u32>,
+    pub region: Option<String>,
+    pub host: Option<u32>,
 }
 
 impl Selector {
     /// Returns false if the selector can only refer to a group.
     pub fn has_criteria(&self) -> bool {
-        self.hubs.is_some() || self.is_sample() || self.whole_nodes
+        self.hubs.is_some()
+            || self.region.is_some()
+            || self.host.is_some()
+            || self.is_sample()
+            || self.whole_nodes
     }
 
     pub fn is_sample(&self) -> bool {
@@ -63,7 +78,8 @@ impl<'de> Visitor<'de> for HubSelectorVisitor {
     type Value = HubSelector;
 
     fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str("a list of hub indexes, { count = N } or { operator = N }")
+        formatter
+            .write_str("a list of hub indexes, or a table with count, operator, region or host")
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, sequence: A) -> Result<HubSelector, A::Error> {
@@ -71,13 +87,6 @@ impl<'de> Visitor<'de> for HubSelectorVisitor {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<HubSelector, A::Error> {
-        #[derive(Deserialize)]
-        #[serde(deny_unknown_fields)]
-        struct Filter {
-            count: Option<u32>,
-            operator: Option<u32>,
-        }
-        let Filter { count, operator } = Filter::deserialize(MapAccessDeserializer::new(map))?;
-        Ok(HubSelector::Filter { count, operator })
+        HubFilter::deserialize(MapAccessDeserializer::new(map)).map(HubSelector::Filter)
     }
 }

@@ -8,8 +8,8 @@ use zoweave_client::types::limits::MAX_BATCH_ITEMS;
 use zoweave_protocol::limits::{MAX_LOG_LENGTH, MAX_PAYLOAD_BYTES};
 
 use super::{
-    Action, Event, HistoryLength, PayloadSize, Scenario, ScenarioError, TopologySection, Traffic,
-    TrafficKind,
+    Action, Event, HistoryLength, PayloadSize, PlacementSection, Scenario, ScenarioError,
+    TopologySection, Traffic, TrafficKind,
 };
 
 /// Keeps message numbers below 2^53, which every JSON parser reads exactly.
@@ -33,6 +33,8 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), ScenarioError
     }
     validate_topology(&scenario.topology)
         .map_err(|problem| ScenarioError::new("[topology]", problem))?;
+    validate_placement(&scenario.placement, scenario.topology.hubs)
+        .map_err(|problem| ScenarioError::new("[placement]", problem))?;
     if !(1..=MAX_BATCH_ITEMS).contains(&scenario.consumers.max_in_flight) {
         let problem = format!("max_in_flight must be between 1 and {MAX_BATCH_ITEMS}");
         return Err(ScenarioError::new("[consumers]", problem));
@@ -94,6 +96,21 @@ fn validate_topology(topology: &TopologySection) -> Result<(), String> {
         max_rotation_count < MAX_LOG_LENGTH,
         &format!("history_length must be below {MAX_LOG_LENGTH}"),
     )
+}
+
+fn validate_placement(placement: &PlacementSection, hub_count: u32) -> Result<(), String> {
+    let mut listed_hubs = BTreeSet::new();
+    for table in &placement.dedicated {
+        require_condition(!table.regions.is_empty(), "regions must have an entry for each host")?;
+        for (key, hubs) in [("hubs", &table.hubs), ("nodes_of_hubs", &table.nodes_of_hubs)] {
+            for &hub in hubs {
+                require_hub_index(key, hub, hub_count)?;
+                let problem = format!("{key} names hub {hub} twice");
+                require_condition(listed_hubs.insert((key, hub)), &problem)?;
+            }
+        }
+    }
+    Ok(())
 }
 
 fn validate_traffic(traffic: &Traffic) -> Result<(), String> {

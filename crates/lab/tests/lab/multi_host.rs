@@ -12,6 +12,7 @@ use zoweave_lab::plan::{Placement, Plan};
 use zoweave_lab::scenario::Scenario;
 use zoweave_protocol::Timestamp;
 
+use crate::scenario_files::place_on_hosts;
 use crate::support::{EXECUTABLE, ZOWEAVE_BINARY, wait_until};
 
 const HOST_COUNT: u8 = 3;
@@ -91,11 +92,12 @@ fn replacement_of_the_active_replicas_host_fails_nothing() {
 #[test]
 fn regions_of_the_hosts_spread_each_group() {
     let scenario = Scenario::parse(&SCENARIO.replace("hubs = 6", "hubs = 18")).unwrap();
-    let plan = Plan::new(scenario, Placement::SINGLE_HOST).unwrap();
+    let plan = place_on_hosts(scenario, 18);
     let names = Vec::from_iter((0..18).map(|host| format!("host-{host}")));
     let regions = Vec::from_iter((0..18).map(|host| format!("region-{}", host / 6)));
     let hosts = Hosts::new(names, 0, 7500).unwrap().with_regions(regions).unwrap();
-    let addresses = (0..18).map(|hub| hosts.get_hub_addresses(hub).unwrap().1).collect();
+    let addresses =
+        (0..18).map(|hub| hosts.get_hub_addresses(&plan.topology, hub).unwrap().1).collect();
     let keys = Keys::new(1, &plan, addresses, Some(&hosts)).unwrap();
     for home in 0..18 {
         let mut member_counts = [0; 3];
@@ -247,6 +249,14 @@ fn run_and_compare_checks(first_subnet: u8, events: &[&str]) -> Value {
         report
     });
     assert_eq!(central, sharded);
+    for (index, host) in central["hosts"].as_array().unwrap().iter().enumerate() {
+        assert_eq!(host["hubs"], serde_json::json!([index, index + 3]));
+        assert!(
+            host["cores"]["hub"].as_f64() > Some(0.0) && host["mean_wait_ms"].as_f64() > Some(0.0)
+        );
+    }
+    let phases = central["phases"].as_object().unwrap().values();
+    assert_eq!(phases.map(|phase| phase["last_hosts"].as_array().unwrap().len()).max(), Some(3));
     let count_scheduled = |name| central["traffic"][name]["scheduled"].as_u64().unwrap();
     assert_eq!(central["checked"]["P4"], count_scheduled("messages") + count_scheduled("tasks"));
 

@@ -18,6 +18,10 @@ fn build_plan(seed: u64, addition: &str) -> Plan {
     Plan::new(Scenario::parse(&text).unwrap(), Placement::SINGLE_HOST).unwrap()
 }
 
+pub fn place_on_hosts(scenario: Scenario, host_count: u32) -> Plan {
+    Plan::new(scenario, Placement { host_count, ..Placement::SINGLE_HOST }).unwrap()
+}
+
 fn plan_messages(seed: u64, traffic_keys: &str) -> Vec<PlannedMessage> {
     let plan = build_plan(seed, &format!("[[traffic]]\nname = 'traffic'\n{traffic_keys}"));
     MessageStream::new(&plan, 0, 0).unwrap().collect()
@@ -58,8 +62,7 @@ fn end_rate_is_a_linear_ramp() {
 #[test]
 fn hosts_draw_their_own_senders_shares_of_the_traffic() {
     let traffic = "name = 'tasks'\nkind = 'task'\nrate = 500\nsenders = { distribution = 'zipf' }";
-    let mut plan = build_plan(1, &format!("[[traffic]]\n{traffic}"));
-    plan.topology.placement.host_count = 5;
+    let plan = place_on_hosts(build_plan(1, &format!("[[traffic]]\n{traffic}")).scenario, 5);
     assert!(MessageStream::new(&plan, 0, 4).is_none(), "host 4 has no hub and no node");
     let (mut numbers, mut counts_by_sender) = (BTreeSet::new(), [0; 400]);
     for host in 0..4 {
@@ -106,7 +109,7 @@ fn exact_hub_sizes_leave_the_rest_to_the_zipf_distribution() {
 
 #[test]
 fn areas_follow_the_hubs_on_one_host_and_the_hosts_on_several() {
-    let mut plan = build_plan(1, "[network]\nareas = ['a', 'b']\nround_trips.a-b = '8ms'");
+    let plan = build_plan(1, "[network]\nareas = ['a', 'b']\nround_trips.a-b = '8ms'");
     let get_added_milliseconds = |plan: &Plan| {
         let links = [(ProcessKey::Hub(0), 3), (ProcessKey::Node(0), 0), (ProcessKey::Node(0), 1)];
         links.map(|(client, hub)| plan.get_added_round_trip(client, hub).as_millis())
@@ -114,7 +117,7 @@ fn areas_follow_the_hubs_on_one_host_and_the_hosts_on_several() {
     let list_areas = |plan: &Plan| [0, 1, 2, 3].map(|hub| plan.find_area(hub).unwrap()).concat();
     assert_eq!((list_areas(&plan).as_str(), get_added_milliseconds(&plan)), ("abab", [8, 0, 8]));
 
-    plan.topology.placement.host_count = 3;
+    let plan = place_on_hosts(plan.scenario, 3);
     assert_eq!((list_areas(&plan).as_str(), get_added_milliseconds(&plan)), ("abaa", [0; 3]));
     assert_eq!([1, 3].map(|hub| plan.get_round_trip(0, hub).as_millis()), [8, 0]);
 }
