@@ -1,6 +1,6 @@
 # 55.1 A new group counts as restored if its cosigners ever were
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -18,9 +18,12 @@ A restored federation file may lack a group in which the hub has signed. So the 
 
 ## Fix
 
-None yet. A group version that was issued over `max_clock_skew` after the restore was detected cannot have been lost, so the hub could store that time.
+The hub stores when it first caught up in its own group after the restore. If a version that was issued over `max_clock_skew` later adds it to a group, it has lost nothing there.
+That does not apply to a group that has listed it before, since a hub that is added again depends on its former cosigners' replicas ([34.1](34.1-returning-hub-signs-revoked-key.md)).
+
+An earlier version cannot be told from one that the restore has erased, so the hub still counts as restored under it. The simulator's seeds with this symptom are of that kind.
 
 ## Tests
 
-`cosigner_that_was_restored_long_before_it_joined_does_not_count_as_restored` in `crates/sim/tests/scripted/former_cosigners.rs` is an expected failure.
-The checker has no exemption for it.
+In `crates/sim/tests/scripted/former_cosigners.rs`: `cosigner_that_was_restored_long_before_it_joined_does_not_count_as_restored`, and
+`cosigner_counts_as_restored_if_the_version_that_adds_it_may_precede_its_restore`. The checker has no exemption for the latter.

@@ -19,7 +19,6 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [39.4](39.4-emptied-node-lacks-frozen-agent.md) An emptied node does not regain a frozen agent after its hub's restore
 - [40.1](40.1-emptied-node-blocks-new-agents.md) An emptied node blocks new agents after any earlier restore of its group
 - [42.4](42.4-shared-clock-correction-expires-request.md) The correction of a host's slow clock expires a live request
-- [55.1](55.1-joined-group-counts-as-restored.md) A new group counts as restored if its cosigners ever were
 - [57.3](57.3-cosigners-restore-fails-crashed-nodes-mail.md) The restore of four cosigners fails the waiting mail of a node that only crashed
 - [70.1](70.1-partly-marked-rollback-runs-twice.md) A majority that is partly restored and partly rolled back in place hides a node's rollback
 - [70.2](70.2-withheld-claim-blocks-reused-key.md) A stored claim under a revoked key blocks the next message with its id
@@ -362,6 +361,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [54.5](54.5-lost-receipt-delays-outcome.md) A lost receipt delays an outcome for minutes
 - [54.6](54.6-false-reports-after-failover.md) A failover causes false reports in the console
 - [54.7](54.7-wrong-assumptions.md) Four assumptions differ from their sources
+- [55.1](55.1-joined-group-counts-as-restored.md) A new group counts as restored if its cosigners ever were
 - [55.2](55.2-restored-home-never-confirms-version.md) A group stalls if its restored home hub catches up before two restored cosigners
 - [55.3](55.3-failback-serves-outdated-notice.md) A returning home hub serves a notice that it signed while deposed
 - [55.4](55.4-leave-overtakes-transfers.md) A stopping node's `Leave` overtakes its last transfers

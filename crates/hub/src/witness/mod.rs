@@ -358,7 +358,10 @@ impl Witness {
         for group in federation.groups().filter(|group| group.cosigners.contains(&hub)) {
             let old_member =
                 old_members.extract_if(.., |member| member.home() == group.home).next();
-            let mut member = old_member.unwrap_or_else(|| Member::start(context, group.clone()));
+            let mut member = old_member.unwrap_or_else(|| {
+                restored_groups::record_membership(context, group);
+                Member::start(context, group.clone())
+            });
             member.update_group(context, group.clone());
             self.members.push(member);
         }

@@ -24,7 +24,14 @@ pub fn publish_change(
     base: &FederationFile,
     change: FederationChange,
 ) -> FederationFile {
-    let mut file = base.plan_change(change, base.issued_at).unwrap().remove(0);
+    publish_file(simulation, hub, base.plan_change(change, base.issued_at).unwrap().remove(0))
+}
+
+pub fn publish_file(
+    simulation: &mut Simulation,
+    hub: usize,
+    mut file: FederationFile,
+) -> FederationFile {
     file.sign(&Simulation::maintainer_key());
     simulation.record_publication(Federation::new(file.clone()).unwrap());
     let link = simulation.connect(hub, None);

@@ -147,7 +147,8 @@ fn group_signs_if_its_restored_home_hub_catches_up_before_two_restored_cosigners
 }
 
 /// Restores two cosigners, while a hub from outside the group replaces a third.
-fn is_group_restore_reported(was_outsider_restored: bool) -> bool {
+/// `restore_age` is the time from the restore of the new cosigner to the change that adds it.
+fn is_group_restore_reported(restore_age: Option<Duration>) -> bool {
     let mut simulation = Simulation::start(Options { hub_count: 7, ..Options::default() });
     simulation.run_for(Duration::from_secs(2));
     let federation = simulation.federation().clone();
@@ -158,21 +159,18 @@ fn is_group_restore_reported(was_outsider_restored: bool) -> bool {
         let backup = simulation.take_backup(Host::Hub(hub)).with_restore_mark();
         simulation.restore_disk(Host::Hub(hub), &backup);
     };
-    if was_outsider_restored {
+    if restore_age.is_some() {
         restore_disk(&mut simulation, outsiders[0]);
         simulation.start_stopped_hosts();
     }
-    simulation.run_for(Duration::from_mins(10));
+    simulation.run_for(restore_age.unwrap_or_default());
 
     members[..2].iter().for_each(|&hub| restore_disk(&mut simulation, hub));
     simulation.filter_frames(FrameAction::Drop, |_, _, frame| matches!(frame, Frame::Group(_)));
     let (hub, cosigner) = ("hub0".to_owned(), format!("hub{}", members[2]));
-    publish_change(
-        &mut simulation,
-        0,
-        federation.file(),
-        FederationChange::ReplaceCosigner { hub, cosigner, replacement: None },
-    );
+    let change = FederationChange::ReplaceCosigner { hub, cosigner, replacement: None };
+    let file = federation.file().plan_change(change, simulation.wall_time()).unwrap().remove(0);
+    crate::federation_changes::publish_file(&mut simulation, 0, file);
     simulation.start_stopped_hosts();
     simulation.run_for(Duration::from_secs(5));
     simulation.clear_frame_filter();
@@ -182,8 +180,12 @@ fn is_group_restore_reported(was_outsider_restored: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "bug 55.1: ")]
 fn cosigner_that_was_restored_long_before_it_joined_does_not_count_as_restored() {
-    assert!(!is_group_restore_reported(false));
-    assert!(!is_group_restore_reported(true), "bug 55.1: the group counts as restored");
+    assert!(!is_group_restore_reported(None));
+    assert!(!is_group_restore_reported(Some(Duration::from_mins(10))));
+}
+
+#[test]
+fn cosigner_counts_as_restored_if_the_version_that_adds_it_may_precede_its_restore() {
+    assert!(is_group_restore_reported(Some(Duration::from_secs(5))));
 }

@@ -131,7 +131,7 @@ impl CatchUp {
     pub fn update_disk_state(&mut self, context: &mut Context, home: HubId, is_disk_checked: bool) {
         if self.state().is_current() {
             if !self.is_restored(self.member) {
-                restored_groups::record_catch_up(&mut context.io.store, home);
+                restored_groups::record_catch_up(context, home);
             }
             return;
         }
@@ -322,7 +322,7 @@ impl CatchUp {
             && (self.member != replica.group.home
                 || self.restores.is_home_version_confirmed(&replica.group))
         {
-            restored_groups::record_catch_up(&mut context.io.store, replica.group.home);
+            restored_groups::record_catch_up(context, replica.group.home);
             self.request_comparisons(context, GroupReply::DiskChecked);
             self.restores.record_disk_state(
                 self.member,
