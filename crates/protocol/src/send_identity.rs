@@ -15,6 +15,7 @@ use crate::{AgentId, Name, Payload, SendId, TaskId, TaskState, Timestamp, codec}
 pub struct ContentDigest([u8; 16]);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedIdentity", into = "EncodedIdentity")]
 pub struct SendIdentity {
     /// Random.
     pub id: SendId,
@@ -31,6 +32,99 @@ pub struct SendIdentity {
     pub may_repeat_lost_send: bool,
     /// For a task's update, the `id` of the request's send, since a later task can have the same task id.
     pub request_send_id: Option<SendId>,
+    /// Absent if version 0.3 accepted the send.
+    pub order: Option<SendOrder>,
+}
+
+/// A send's position in its stream. No rotation, restore or clone changes it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct SendOrder {
+    /// The CRC-32 of the queue's name, and 0 for the unnamed queue.
+    pub queue_hash: u32,
+    /// The sender's wall clock in microseconds, raised above that of each pending message of its node.
+    pub timestamp: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "SendIdentity")]
+struct EncodedIdentity {
+    id: SendId,
+    digest: Option<ContentDigest>,
+    accepted_at: Timestamp,
+    accepted_at_run_time: Timestamp,
+    lifetime_ms: u64,
+    sender_fence: u32,
+    may_repeat_lost_send: bool,
+    extension: SendExtension,
+}
+
+/// The encoding of a send's last two fields. Envelopes and rows of version 0.3 have an optional
+/// `request_send_id` here, which decodes as one of the first two variants.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum SendExtension {
+    Empty,
+    RequestSendId(SendId),
+    WithOrder {
+        request_send_id: Option<SendId>,
+        queue_hash: u32,
+        /// From `accepted_at` to the timestamp, modulo 2^64.
+        offset_us: u64,
+    },
+}
+
+impl SendExtension {
+    pub fn new(send: &SendIdentity) -> Self {
+        let request_send_id = send.request_send_id;
+        let Some(SendOrder { queue_hash, timestamp }) = send.order else {
+            return request_send_id.map_or(Self::Empty, Self::RequestSendId);
+        };
+        let offset_us = timestamp.wrapping_sub(send.accepted_at.0.wrapping_mul(1000));
+        Self::WithOrder { request_send_id, queue_hash, offset_us }
+    }
+
+    /// Returns the `request_send_id` and the `order` of the send with `accepted_at`.
+    pub fn decode_fields(self, accepted_at: Timestamp) -> (Option<SendId>, Option<SendOrder>) {
+        match self {
+            Self::Empty => (None, None),
+            Self::RequestSendId(id) => (Some(id), None),
+            Self::WithOrder { request_send_id, queue_hash, offset_us } => {
+                let timestamp = accepted_at.0.wrapping_mul(1000).wrapping_add(offset_us);
+                (request_send_id, Some(SendOrder { queue_hash, timestamp }))
+            }
+        }
+    }
+}
+
+impl From<SendIdentity> for EncodedIdentity {
+    fn from(send: SendIdentity) -> Self {
+        Self {
+            id: send.id,
+            digest: send.digest,
+            accepted_at: send.accepted_at,
+            accepted_at_run_time: send.accepted_at_run_time,
+            lifetime_ms: send.lifetime_ms,
+            sender_fence: send.sender_fence,
+            may_repeat_lost_send: send.may_repeat_lost_send,
+            extension: SendExtension::new(&send),
+        }
+    }
+}
+
+impl From<EncodedIdentity> for SendIdentity {
+    fn from(encoded: EncodedIdentity) -> Self {
+        let (request_send_id, order) = encoded.extension.decode_fields(encoded.accepted_at);
+        Self {
+            id: encoded.id,
+            digest: encoded.digest,
+            accepted_at: encoded.accepted_at,
+            accepted_at_run_time: encoded.accepted_at_run_time,
+            lifetime_ms: encoded.lifetime_ms,
+            sender_fence: encoded.sender_fence,
+            may_repeat_lost_send: encoded.may_repeat_lost_send,
+            request_send_id,
+            order,
+        }
+    }
 }
 
 impl ContentDigest {
@@ -70,6 +164,22 @@ impl SendIdentity {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn identity_of_version_0_3_decodes_without_an_order() {
+        for request_send_id in [None, Some(SendId::MAX)] {
+            let times = (Timestamp(5), Timestamp(6), 7_u64);
+            let stored = (SendId::MIN, None::<ContentDigest>, times, 8_u32, true, request_send_id);
+            let send: SendIdentity = codec::decode(&codec::encode(&stored)).unwrap();
+            assert_eq!((send.request_send_id, send.order), (request_send_id, None));
+
+            for timestamp in [0, 5001, u64::MAX] {
+                let send =
+                    SendIdentity { order: Some(SendOrder { queue_hash: 9, timestamp }), ..send };
+                assert_eq!(codec::decode(&codec::encode(&send)), Ok(send));
+            }
+        }
+    }
 
     #[test]
     fn digest_covers_the_payload_format_and_the_task_state() {

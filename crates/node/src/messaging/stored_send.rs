@@ -2,7 +2,7 @@
 //! so their size decides that of a busy node's store.
 
 use serde::{Deserialize, Serialize};
-use zoweave_protocol::send_identity::{ContentDigest, SendIdentity};
+use zoweave_protocol::send_identity::{ContentDigest, SendExtension, SendIdentity};
 use zoweave_protocol::{SendId, Timestamp};
 
 /// A time as its difference from a nearby one. It takes one to four bytes instead of six.
@@ -18,7 +18,7 @@ pub(super) struct StoredSend {
     lifetime_ms: u64,
     sender_fence: u32,
     may_repeat_lost_send: bool,
-    request_send_id: Option<SendId>,
+    extension: SendExtension,
 }
 
 impl TimeOffset {
@@ -49,7 +49,7 @@ impl From<SendIdentity> for StoredSend {
             lifetime_ms,
             sender_fence,
             may_repeat_lost_send,
-            request_send_id,
+            ..
         } = send;
         let (id, accepted_at_run_time) = (id.0, TimeOffset::new(accepted_at_run_time, accepted_at));
         Self {
@@ -60,13 +60,14 @@ impl From<SendIdentity> for StoredSend {
             lifetime_ms,
             sender_fence,
             may_repeat_lost_send,
-            request_send_id,
+            extension: SendExtension::new(&send),
         }
     }
 }
 
 impl From<StoredSend> for SendIdentity {
     fn from(stored: StoredSend) -> Self {
+        let (request_send_id, order) = stored.extension.decode_fields(stored.accepted_at);
         Self {
             id: SendId(stored.id),
             digest: stored.digest,
@@ -75,7 +76,8 @@ impl From<StoredSend> for SendIdentity {
             lifetime_ms: stored.lifetime_ms,
             sender_fence: stored.sender_fence,
             may_repeat_lost_send: stored.may_repeat_lost_send,
-            request_send_id: stored.request_send_id,
+            request_send_id,
+            order,
         }
     }
 }
@@ -83,6 +85,7 @@ impl From<StoredSend> for SendIdentity {
 #[cfg(test)]
 pub(super) mod tests {
     use proptest::prelude::*;
+    use zoweave_protocol::send_identity::SendOrder;
     use zoweave_protocol::{AgentId, Payload};
 
     use super::*;
@@ -101,6 +104,7 @@ pub(super) mod tests {
             sender_fence: 0,
             may_repeat_lost_send: false,
             request_send_id: None,
+            order: Some(SendOrder { queue_hash: 0, timestamp: accepted_at.0 * 1000 + 3 }),
         }
     }
 

@@ -150,6 +150,7 @@ mod tests {
             sender_fence: 1,
             may_repeat_lost_send: true,
             request_send_id: None,
+            order: None,
         };
         assert_eq!(compare_with_legacy_record(Some(retry), true), SendRelation::Repeated);
         assert_eq!(compare_with_legacy_record(Some(retry), false), SendRelation::Conflicting);

@@ -143,7 +143,7 @@ mod tests {
 
     #[test]
     fn typical_record_is_small() {
-        assert_eq!(codec::compute_encoded_size(&build_typical_record()), 61);
+        assert_eq!(codec::compute_encoded_size(&build_typical_record()), 64);
     }
 
     #[test]

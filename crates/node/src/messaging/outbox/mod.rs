@@ -78,6 +78,8 @@ pub(super) struct Outbox {
     /// Replaces it for an agent whose messages a clone of this process may have transmitted.
     first_private_positions: HashMap<AgentId, u64>,
     next_position: u64,
+    /// At least the [`SendOrder::timestamp`](zoweave_protocol::send_identity::SendOrder) of each pending message.
+    last_timestamp: u64,
     has_recorded_start: bool,
     is_stopping: bool,
     expiry: ExpiryIndex<OutboxKey>,
@@ -113,7 +115,7 @@ impl Outbox {
         let mut clock_correction = ClockCorrection::default();
         let cutoffs = store.get(&EXPIRY_CUTOFFS, &()).unwrap_or_default();
         let mut next_position = cutoffs.last().map_or(1, |cutoff| cutoff.end_position);
-        let mut position_ranges = HashMap::default();
+        let (mut position_ranges, mut last_timestamp) = (HashMap::default(), 0);
         let mut scan = PagedScan::new(..);
         while let Some(rows) = scan.read_page(store, &PENDING) {
             for ((agent, id), message) in rows {
@@ -132,6 +134,7 @@ impl Outbox {
                 accounts.add_message(message.recipient, message.size_bytes);
                 clock_correction.record_reading(message.expiry());
                 next_position = next_position.max(message.position + 1);
+                last_timestamp = last_timestamp.max(message.get_timestamp());
             }
         }
         let load_index =
@@ -144,6 +147,7 @@ impl Outbox {
             first_own_position: next_position,
             first_private_positions: HashMap::default(),
             next_position,
+            last_timestamp,
             has_recorded_start: false,
             is_stopping: false,
             expiry: load_index(&EXPIRY),

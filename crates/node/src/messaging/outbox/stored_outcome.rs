@@ -106,7 +106,7 @@ mod tests {
                 settlement_delay_ms: 20,
             }),
         };
-        assert_eq!(codec::compute_encoded_size(&message), 88);
+        assert_eq!(codec::compute_encoded_size(&message), 91);
     }
 
     proptest! {

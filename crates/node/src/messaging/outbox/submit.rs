@@ -6,7 +6,7 @@ use zoweave_client::types::{
     ApiError, BatchResults, ErrorCode, ForAgent, MessageKey, Outcome, SendRequest,
 };
 use zoweave_protocol::content::{MessageBody, TaskPart};
-use zoweave_protocol::send_identity::{ContentDigest, SendIdentity};
+use zoweave_protocol::send_identity::{ContentDigest, SendIdentity, SendOrder};
 use zoweave_protocol::{
     AgentId, Digest, Failure, FailureReason, HubId, MessageId, Name, SendId, Timestamp, codec,
 };
@@ -287,6 +287,13 @@ impl Outbox {
             sender_fence: services.get_fence(agent),
             may_repeat_lost_send: false,
             request_send_id: None,
+            order: Some(SendOrder {
+                queue_hash: stream_key
+                    .queue
+                    .as_ref()
+                    .map_or(0, |name| crc32fast::hash(name.as_bytes())),
+                timestamp: self.allocate_timestamp(accepted_at),
+            }),
         };
         if let Some(part) = submission.task {
             let task_key = (agent, part.compute_task_id(agent, id));
@@ -349,6 +356,11 @@ impl Outbox {
             id,
             send_id: Some(send.id),
         }))
+    }
+
+    pub(super) fn allocate_timestamp(&mut self, now: Timestamp) -> u64 {
+        self.last_timestamp = self.last_timestamp.saturating_add(1).max(now.0.saturating_mul(1000));
+        self.last_timestamp
     }
 
     /// A refusal extends to the stream's later messages in the step, so a retry keeps their order.

@@ -150,6 +150,11 @@ impl PendingMessage {
         }
     }
 
+    /// Returns 0 for a message of store formats 1 to 3, which precedes all later ones.
+    pub fn get_timestamp(&self) -> u64 {
+        self.send.and_then(|send| send.order).map_or(0, |order| order.timestamp)
+    }
+
     pub fn build_stream_key(&self, agent: AgentId) -> StreamKey {
         StreamKey { agent, recipient: self.recipient, queue: self.queue.clone() }
     }

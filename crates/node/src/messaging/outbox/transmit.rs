@@ -489,6 +489,7 @@ fn derive_retry_identity(message: &PendingMessage, sender_fence: u32) -> SendIde
         sender_fence,
         may_repeat_lost_send: true,
         request_send_id: None,
+        order: None,
     }
 }
 
