@@ -1,9 +1,12 @@
 //! P4: without a rolled-back disk, a dead consumer, a cancellation or an expiry, no message fails and
 //! no task ends. Crashes, pauses and partitions explain nothing, outside the limits of the session log.
 
+use std::collections::BTreeMap;
+
 use zoweave_protocol::{FailureReason, TaskState};
 
 use super::Checker;
+use super::faults::Rollback;
 use super::index::Index;
 use crate::history::{MILLISECOND, NEVER, SECOND, Submission, Time, convert_to_time};
 use crate::report::Category;
@@ -13,10 +16,13 @@ const MAX_SUSPENSION: Time = 30 * SECOND;
 /// An unimpaired node and group store an entry on two hubs within this time, plus the attaches'.
 const SETTLING_TIME: Time = 5 * SECOND;
 const ATTACH_TIME_PER_AGENT: Time = MILLISECOND;
+/// How many messages a node claims for a consumer beyond its `max_in_flight`.
+const MAX_CLAIMS_AHEAD: usize = 64;
 
 impl Checker<'_> {
     pub(super) fn check_failure_causes(&mut self) {
         let index = self.index;
+        let mut remaining_claim_counts = BTreeMap::new();
         for (message, records) in &index.messages {
             let Some(sent) =
                 records.submission.as_ref().filter(|sent| index.covers_agent(sent.sender))
@@ -32,7 +38,25 @@ impl Checker<'_> {
                 && failure.reason != FailureReason::SenderRestored
                 && !(is_canceled && failure.reason == FailureReason::TaskEnded)
             {
-                let cause = index.find_failure_cause(sent, Some(failure.reason), outcome.time);
+                let mut cause = index.find_failure_cause(sent, Some(failure.reason), outcome.time);
+                // A restore fails a plain message that no handler saw only if it was claimed.
+                if cause == Some("node_restore")
+                    && records.handlers.is_empty()
+                    && message.find_task(index.scenario).is_none()
+                {
+                    let remaining_count = remaining_claim_counts
+                        .entry(sent.recipient)
+                        .or_insert_with(|| index.count_claim_slots(sent.recipient));
+                    match remaining_count.checked_sub(1) {
+                        Some(count) => *remaining_count = count,
+                        None => {
+                            cause = index.find_permanent_fault(
+                                sent.recipient,
+                                outcome.time + index.clock_error,
+                            )
+                        }
+                    }
+                }
                 let problem = format!("no fault explains a failure as {}", failure.reason);
                 self.require_cause(cause, &problem, [sent.line_index, outcome.line_index]);
             }
@@ -149,6 +173,19 @@ impl Index<'_> {
         };
         interruption
             .or_else(|| agents.into_iter().find_map(|agent| self.find_permanent_fault(agent, end)))
+    }
+
+    /// Returns how many claims the agent's consumers can have held at all rollbacks of its node together.
+    fn count_claim_slots(&self, agent: u32) -> usize {
+        let consumers = &self.scenario.consumers;
+        let count_slots = |rollback: &Rollback| {
+            let is_slow = self.planned_slow_consumers.iter().any(|&(slow_agent, start, end)| {
+                slow_agent == agent && (start + SECOND..end).contains(&rollback.stopped)
+            });
+            let slot_count = if is_slow { 1 } else { consumers.max_in_flight };
+            consumers.pool_size.get() as usize * (slot_count + MAX_CLAIMS_AHEAD)
+        };
+        self.faults.get_node(self.topology.find_node(agent)).rollbacks.iter().map(count_slots).sum()
     }
 
     /// Names a fault from `start` to `end` that ends the agent's claims and open tasks.

@@ -62,6 +62,8 @@ pub(super) struct Index<'a> {
     pub planned_emergency_rotations: BTreeSet<(u32, Time)>,
     /// Each node, and the time at which the kill of a consumer is due.
     pub planned_consumer_kills: BTreeSet<(u32, Time)>,
+    /// Each agent, and the times at which its consumers are due to become slow and fast again.
+    pub planned_slow_consumers: Vec<(u32, Time, Time)>,
     pub external_markers: Vec<Marker>,
     pub end_times: BTreeMap<u32, Time>,
     pub messages: HashMap<MessageNumber, MessageRecords<'a>>,
@@ -104,6 +106,7 @@ impl<'a> Index<'a> {
             })
             .map(|(agent, time)| (topology.find_node(agent), time))
             .collect(),
+            planned_slow_consumers: list_slow_consumers(plan),
             end_times: BTreeMap::new(),
             messages: HashMap::default(),
             task_ends: HashMap::default(),
@@ -230,6 +233,18 @@ fn list_planned_actions(
         let agents = step.instances.iter().map(|&instance| plan.topology.find_agent(instance));
         agents.map(|agent| (agent, convert_to_time(step.at)))
     })
+}
+
+fn list_slow_consumers(plan: &Plan) -> Vec<(u32, Time, Time)> {
+    let mut periods = Vec::new();
+    for step in &plan.steps {
+        if let Action::SlowConsumer { heal_after, .. } = *plan.get_action(step) {
+            let end = heal_after.map_or(NEVER, |duration| convert_to_time(step.at + duration));
+            let agents = step.instances.iter().map(|&instance| plan.topology.find_agent(instance));
+            periods.extend(agents.map(|agent| (agent, convert_to_time(step.at), end)));
+        }
+    }
+    periods
 }
 
 fn require_same_run(first: &Start, other: &Start) -> Result<()> {

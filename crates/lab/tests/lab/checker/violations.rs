@@ -418,6 +418,24 @@ fn p4_restore_explains_only_failures_of_tasks_and_of_claimed_messages() {
 }
 
 #[test]
+fn p4_restore_explains_no_more_unhandled_failures_than_the_consumers_have_claims() {
+    let count_violations = |failure_count, setting: &str| {
+        let failures = (0..failure_count).flat_map(|message| {
+            let failure = Some((FailureReason::OutcomeUnknown, true));
+            [build_submission(3, message).into(), build_outcome(6, message, failure)]
+        });
+        let history = format_history(&Vec::from_iter(failures.chain(build_restore(4, Node(1)))));
+        let history = history.replace("topology", &format!("{setting}\\ntopology"));
+        check_text(&history).report["violations"]["P4"].take()
+    };
+    assert_eq!(count_violations(66, "consumers = { max_in_flight = 2 }"), 0);
+    assert_eq!(count_violations(67, "consumers = { max_in_flight = 2 }"), 1);
+    let slow_consumer = "event = [{ action = 'slow_consumer', at = '1s', processing_time = '1s' }]";
+    assert_eq!(count_violations(65, slow_consumer), 0);
+    assert_eq!(count_violations(67, slow_consumer), 2);
+}
+
+#[test]
 fn p4_crash_of_a_host_explains_a_failure_only_with_a_detached_emergency_rotation() {
     let count_violations = |rotation_keys: &str, recovered_agent| {
         let history = format_history(&[
