@@ -67,6 +67,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [replica-register](replica-register.md) | How a node's group decides which replica is active, and what a takeover costs |
 | [session-log](session-log.md) | Its predecessor at two hubs |
 | [report-cost](report-cost.md) | What that costs, in two memories and on two disks |
+| [watermarks](watermarks.md) | What replaces the claims that an entry drops |
 | [inbox-session-log](inbox-session-log.md) | What the inbox logs, and what a recovery fails |
 | [views](views.md) | View changes and failure detection |
 | [acting-primaries](acting-primaries.md) | A cosigner as the primary |

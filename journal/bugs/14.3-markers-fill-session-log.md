@@ -1,6 +1,6 @@
 # 14.3 Markers fill the session log, so a restore fails unclaimed mail
 
-State: partly fixed
+State: fixed
 
 ## Found by
 
@@ -19,13 +19,13 @@ earlier release.
 ## Fix
 
 A claim carries only the marker of the latest release. An agent logs at most 1,024 unexpired releases and 1,024
-unexpired task requests. One marker stands for all further requests.
+unexpired task requests. One marker stands for all further requests. Markers now also have their own limit, and those of the outbox their own [watermark](../watermarks.md).
 
 ## Tests
 
 In `crates/sim/tests/scripted/messaging/markers.rs`: `releases_take_a_bounded_share_of_the_session_log`,
-`keyed_tasks_take_a_bounded_share_of_the_session_log`, `retry_of_an_erased_task_beyond_the_marker_quota_fails`.
-`markers_of_failures_displace_no_claims` is the expected failure.
+`keyed_tasks_take_a_bounded_share_of_the_session_log`, `retry_of_an_erased_task_beyond_the_marker_quota_fails`,
+`markers_of_failures_displace_no_claims`.
 
 ## Cost
 
@@ -36,8 +36,3 @@ any task that is opened with `retry` until about an hour after the last unlogged
 
 A quota for failures was designed and not built. Beyond it, a restore would have to fail every untransmitted message of the backup, and would send
 canceled ones again that had been transmitted. Both now begin at 32,768 entries, and would begin at the quota.
-
-## Remaining
-
-A restore can still fail unclaimed mail with fewer than 32,768 logged claims, because markers count as claims, and those
-of failed and canceled messages have no quota.

@@ -16,13 +16,13 @@ The recipient sequence number 0 also marked a retry, to which the session log's 
 
 ## Fix
 
-A retry has its own flag, `may_repeat_lost_send`.
+A retry has its own flag, `may_repeat_lost_send`. A dropped claim raises only the [watermark](../watermarks.md) of its stream.
 
 ## Tests
 
 In `crates/sim/tests/scripted/messaging/send_identity.rs`:
-`horizon_of_an_agent_that_never_rotated_fails_no_mail_that_expires_later`.
-`horizon_fails_no_unclaimed_mail_that_expires_earlier` is the expected failure.
+`horizon_of_an_agent_that_never_rotated_fails_no_mail_that_expires_later` and `horizon_fails_no_unclaimed_mail_that_expires_earlier`.
+`entry_with_too_many_streams_fails_no_unclaimed_mail` is the expected failure.
 
 ## Cost
 
@@ -32,9 +32,8 @@ That of the [send identity](../send-identity.md).
 
 An entry of fixed size has fewer values than there are sets of claimed messages. So two histories leave the same entry and the same backup, although only
 one has claimed a given waiting message. Offering it would run its handler twice there, so both must fail it. A larger entry or a filter only raises the threshold.
+Watermarks avoid this for one stream, whose claims form a prefix, but not for any number of streams.
 
 ## Remaining
 
-After a restore of an agent whose log entry has dropped claims, waiting mail that expires before the latest dropped
-claim still fails as `outcome_unknown`, and becomes a dead letter. A full entry drops such a message's claim first, so
-only larger entries at the hubs could show that it was never claimed; that was not attempted.
+After a restore of an agent with over 32,768 claims, waiting mail can fail as `outcome_unknown` if the dropped claims belong to over 32,768 streams, or were out of order in their stream.

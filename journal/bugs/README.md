@@ -9,7 +9,6 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [7.13](7.13-unoffered-claims-fail.md) A restore fails claims that no handler saw
 - [7.15](7.15-node-disk-grows.md) A node's disk grows without bound
 - [19.2](19.2-delayed-retry-fails.md) A recovered sender's delayed retry fails
-- [19.3](19.3-recovery-fails-untransmitted-messages.md) A recovery without a complete entry fails untransmitted messages
 - [34.5](34.5-failover-hides-cancellation.md) A canceled task starts after a failover
 - [34.7](34.7-restore-at-upgrade-fails-mail.md) A restore during the upgrade from 0.1 fails the waiting mail
 - [34.9](34.9-upgrade-waits-for-absent-hub.md) The upgrade from 0.2 stops all groups while one of six hubs is down
@@ -56,9 +55,9 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [13.4](13.4-second-identity-after-move.md) A directory from before a move creates a second identity
 - [13.9](13.9-rotation-discards-receipts.md) A rotation and a clean stop discard receipts
 - [14.1](14.1-upgraded-retry-runs-twice.md) A timely retry that waits during the upgrade runs twice
-- [14.3](14.3-markers-fill-session-log.md) Markers fill the session log, so a restore fails unclaimed mail
 - [14.8](14.8-restore-fails-long-lived-message.md) A restore fails a 7-day message although all clocks agree
 - [16.4](16.4-mcp-server-takes-other-reply.md) A second MCP server takes the reply of a running `send_request`
+- [19.3](19.3-recovery-fails-untransmitted-messages.md) A recovery without a complete entry fails untransmitted messages
 - [20.1](20.1-late-handler-completes-next-task.md) A late handler completes the next task with the same key
 - [22.6](22.6-restore-accepts-foreign-snapshot.md) `restore` accepts the snapshot of another hub or kind of process
 - [26.3](26.3-restore-revives-earlier-outcome.md) A restore gives a reused key the outcome of its earlier message
@@ -232,6 +231,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [13.10](13.10-restored-alias-shadows-agent.md) A restored alias shadows a regained agent
 - [13.11](13.11-creation-at-refusing-hub.md) An agent is created at a hub that refuses the node, and a rotation warns falsely
 - [14.2](14.2-upgraded-record-other-payload.md) After the upgrade, a retry with another payload is delivered and never offered
+- [14.3](14.3-markers-fill-session-log.md) Markers fill the session log, so a restore fails unclaimed mail
 - [14.4](14.4-stop-discards-withdrawal.md) A stop discards a withdrawal
 - [14.5](14.5-detached-cancellation-undone.md) A restore undoes a cancellation that was made without a hub connection
 - [14.6](14.6-release-after-restore.md) A release after a restore makes a dead letter

@@ -20,6 +20,7 @@ pub const MIGRATIONS: &[Migration] = &[
     crate::relay::migrations::ADD_COPY_TIMESTAMPS,
     crate::relay::migrations::COUNT_INDIRECT_COPIES,
     crate::witness::REGISTRATION_DIGEST_MIGRATION,
+    crate::views::migrations::ADD_CLAIM_POSITIONS,
     crate::views::migrations::ASSIGN_LOG_POSITIONS,
     crate::views::migrations::DELETE_PARTIAL_ENTRIES,
     crate::views::migrations::DELETE_INSTALLED_LOGS,

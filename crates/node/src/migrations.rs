@@ -31,6 +31,8 @@ pub const MIGRATIONS: &[Migration] = &[
     crate::contacts::MARK_INHERITED_LIST,
     crate::contacts::REQUEST_TOKEN_INVENTORY,
     outbox_migrations::SHRINK_OUTCOMES,
+    crate::identity::sessions::ADD_WATERMARK_HORIZONS,
+    crate::identity::sessions::ADD_IMPORTED_POSITIONS,
     inbox_migrations::SHRINK_RECORDS,
     transcript_migrations::CREATE_TRANSCRIPTS,
     transcript_migrations::SORT_UNREAD_UPDATES,

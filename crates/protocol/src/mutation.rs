@@ -78,6 +78,7 @@ define_rules! {
     VerdictAwaitsConfirmation,
     CounterDetectsRestore,
     HorizonCoversDroppedClaims,
+    WatermarkCoversDroppedClaims,
     RecoveryImportsEntry,
     OutdatedEntryIsReportedAgain,
     AttachRequiresMailFence,

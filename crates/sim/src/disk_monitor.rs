@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use zoweave_hub::{StoredHead, read_log_claims, read_log_heads, read_log_states};
+use zoweave_protocol::session_log::{ClaimKind, LoggedClaim};
 use zoweave_protocol::wire::feed::LogState;
 use zoweave_protocol::{AgentId, HubId};
 use zoweave_runtime::Store;
@@ -22,6 +23,8 @@ pub struct EntryChange {
     pub head: Option<StoredHead>,
     pub added_digests: Vec<[u8; 16]>,
     pub removed_digests: Vec<[u8; 16]>,
+    /// All that the entry has now.
+    pub watermarks: Vec<LoggedClaim>,
 }
 
 /// Follows one hub's disk, across restarts and restores.
@@ -69,12 +72,14 @@ impl KnownLog {
         });
         let changes = heads.into_iter().map(|(agent, head)| {
             let (_, old) = self.entries.remove(&agent).unwrap_or_default();
-            let claims = read_log_claims(store, home, agent);
+            let (watermarks, claims): (Vec<_>, Vec<_>) = (read_log_claims(store, home, agent)
+                .into_iter())
+            .partition(|claim| claim.kind() == ClaimKind::Watermark);
             let new = BTreeSet::from_iter(claims.iter().map(|claim| claim.digest));
             let added_digests = new.difference(&old).copied().collect();
             let removed_digests = old.difference(&new).copied().collect();
             self.entries.extend(head.map(|head| (agent, (head, new))));
-            EntryChange { agent, head, added_digests, removed_digests }
+            EntryChange { agent, head, added_digests, removed_digests, watermarks }
         });
         changes.collect()
     }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use zoweave_protocol::session_log::SessionReport;
+use zoweave_protocol::session_log::{ClaimKind, MAX_CLAIM_COUNT, SessionEntry, SessionReport};
 use zoweave_protocol::wire::feed::{FeedReply, FeedRequest};
 use zoweave_protocol::wire::session::{LoginReply, Verdict};
 use zoweave_protocol::wire::view::{ViewBody, ViewReply, ViewRequest};
@@ -60,7 +60,7 @@ pub enum LogFact {
         home: HubId,
         versions: Vec<(AgentId, StateVersion)>,
     },
-    /// The hub sent a recovered node no entry, or one from which claims were dropped.
+    /// The hub sent a recovered node no entry, or one whose dropped claims may cover unclaimed mail.
     IncompleteEntrySent {
         agent: AgentId,
     },
@@ -74,6 +74,12 @@ pub(crate) struct LogMonitor {
     received_counters: BTreeMap<(usize, HubId, u64), u64>,
     /// The feeds that each hub has opened and not yet installed, by group and request id.
     installing_feeds: BTreeSet<(usize, HubId, u64)>,
+}
+
+/// A watermark of claims that were in order leaves an entry complete.
+fn is_incomplete(entry: &SessionEntry) -> bool {
+    let markers = entry.claims.iter().filter(|claim| claim.kind() == ClaimKind::OutOfOrder);
+    (entry.horizon, entry.mail_fence) != (Timestamp(0), 0) || markers.count() == MAX_CLAIM_COUNT
 }
 
 impl LogMonitor {
@@ -94,11 +100,8 @@ impl LogMonitor {
                     {
                         Some(LogFact::EntryStored { agent, version: *version })
                     }
-                    Verdict::ImportEntry(entry) => {
-                        let limits = entry.as_ref().map(|entry| (entry.horizon, entry.mail_fence));
-                        (limits != Some((Timestamp(0), 0)))
-                            .then_some(LogFact::IncompleteEntrySent { agent })
-                    }
+                    Verdict::ImportEntry(entry) => (entry.as_deref().is_none_or(is_incomplete))
+                        .then_some(LogFact::IncompleteEntrySent { agent }),
                     _ => None,
                 })
                 .chain(replies.iter().filter_map(|&LoginReply { agent, ref verdict, .. }| {

@@ -5,18 +5,18 @@
 
 use zoweave_protocol::AgentId;
 use zoweave_protocol::collections::HashMap;
-use zoweave_protocol::session_log::{LoggedClaim, MAX_CLAIM_COUNT};
+use zoweave_protocol::session_log::{LoggedDelivery, MAX_CLAIM_COUNT};
 
 /// Two generations of at most [`MAX_CLAIM_COUNT`] deliveries together.
 #[derive(Default)]
 pub(super) struct RecentDeliveries {
-    current: HashMap<AgentId, Vec<LoggedClaim>>,
-    previous: HashMap<AgentId, Vec<LoggedClaim>>,
+    current: HashMap<AgentId, Vec<LoggedDelivery>>,
+    previous: HashMap<AgentId, Vec<LoggedDelivery>>,
     current_count: usize,
 }
 
 impl RecentDeliveries {
-    pub fn add_deliveries(&mut self, agent: AgentId, deliveries: Vec<LoggedClaim>) {
+    pub fn add_deliveries(&mut self, agent: AgentId, deliveries: Vec<LoggedDelivery>) {
         for delivery in deliveries {
             if self.current_count == MAX_CLAIM_COUNT / 2 {
                 (self.previous, self.current_count) = (std::mem::take(&mut self.current), 0);
@@ -26,7 +26,7 @@ impl RecentDeliveries {
         }
     }
 
-    pub fn list_deliveries(&self, agent: AgentId) -> Vec<LoggedClaim> {
+    pub fn list_deliveries(&self, agent: AgentId) -> Vec<LoggedDelivery> {
         let lists = [&self.previous, &self.current].map(|generation| generation.get(&agent));
         lists.into_iter().flatten().flatten().copied().collect()
     }

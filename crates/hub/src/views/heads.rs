@@ -16,6 +16,7 @@ pub(super) struct Head {
     pub summary: SessionSummary,
     pub horizon: Timestamp,
     pub claim_count: u32,
+    /// Advances by one for each claim, so it also tells when a compaction is due.
     pub next_row_number: u64,
     /// At most the expiry in the key of the first claim row.
     pub earliest_expiry: Timestamp,

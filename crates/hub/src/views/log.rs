@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::session_log::{LoggedClaim, MAX_CLAIM_COUNT, SessionEntry};
+use zoweave_protocol::session_log::{ClaimKind, LoggedClaim, MAX_CLAIM_COUNT, SessionEntry};
 use zoweave_protocol::wire::feed::{
     Batch, BucketFingerprints, EntryKey, EntrySummary, FeedReply, LogEntry, LogRecord, LogState,
     MAX_RECORD_BYTES, Position, SessionSummary,
@@ -28,8 +28,12 @@ use crate::{Context, Reply, table_ids};
 pub(super) const LOG_JOB: Job = Job("session log");
 /// A page of a copy ends once it has this many entries and claims, or about 128 KiB.
 pub(super) const MAX_PAGE_LENGTH: usize = 2048;
-/// Claims are dropped a row at a time, so a row has a small part of the limit.
+/// Expired claims are dropped a row at a time, so a row has a small part of the limit.
 const MAX_ROW_LENGTH: usize = MAX_CLAIM_COUNT / 128;
+/// A full entry is rewritten after this many further claims. Until then each read applies the limits.
+const COMPACTION_INTERVAL: u64 = MAX_CLAIM_COUNT as u64 / 2;
+/// What the account is charged for a claim, and again for its position.
+const CLAIM_BYTES: u64 = 24;
 const ROW_OVERHEAD_BYTES: u64 = size_of::<(ClaimKey, Timestamp)>() as u64;
 /// Only a forged position is higher. A view then starts at index 0, so that its indexes cannot overflow.
 const MAX_INITIAL_INDEX: u64 = 1 << 62;
@@ -40,7 +44,7 @@ pub(super) const HEADS: Table<(HubId, AgentId), Head> = Table::new(table_ids::SE
 pub(super) const CLAIMS: Table<ClaimKey, ClaimRow> = Table::new(table_ids::SESSION_LOG_CLAIMS);
 
 /// The group, the agent, the row's latest expiry, and its number among the entry's rows.
-type ClaimKey = (HubId, AgentId, Timestamp, u64);
+pub(super) type ClaimKey = (HubId, AgentId, Timestamp, u64);
 
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Header {
@@ -55,7 +59,7 @@ pub(super) struct Header {
 pub(super) struct ClaimRow {
     pub claims: Vec<LoggedClaim>,
     /// A run time of the [`zoweave_runtime::ExpiryClock`].
-    retention_deadline: Timestamp,
+    pub retention_deadline: Timestamp,
 }
 
 pub(super) struct SessionLog {
@@ -88,7 +92,9 @@ pub(super) fn build_account(home: HubId) -> Account {
 }
 
 pub(super) fn measure_claims(claims: &[LoggedClaim]) -> u64 {
-    size_of_val(claims) as u64
+    let measure_claim =
+        |claim: &LoggedClaim| CLAIM_BYTES * (1 + u64::from(claim.position.is_some()));
+    claims.iter().map(measure_claim).sum()
 }
 
 /// The position, and whether it can be trusted.
@@ -407,14 +413,32 @@ impl SessionLog {
         })
     }
 
-    /// Merges `entry` into the agent's. Over a limit, the earliest claims give way to the horizon.
+    /// Merges `entry` into the agent's. Over a limit, the earliest claims give way to watermarks.
     pub fn extend_entry(&mut self, io: &mut Io<Reply>, agent: AgentId, entry: &SessionEntry) {
         let mut head = self.heads.get_head(agent).unwrap_or_default();
         head.summary.version = head.summary.version.max(entry.version);
         head.summary.mail_fence = head.summary.mail_fence.max(entry.mail_fence);
         head.horizon = head.horizon.max(entry.horizon);
-        let max_count = self.compute_max_claim_count(&io.store, head.claim_count, &entry.claims);
-        for claims in entry.claims.chunks(MAX_ROW_LENGTH) {
+        let space_limit = self.compute_space_limit(&io.store, head.claim_count, &entry.claims);
+        self.write_claims(io, agent, &mut head, &entry.claims);
+        let claim_count = head.claim_count as usize;
+        let space_limit = space_limit.filter(|limit| claim_count > *limit);
+        if space_limit.is_some()
+            || (claim_count > MAX_CLAIM_COUNT && head.next_row_number >= 2 * COMPACTION_INTERVAL)
+        {
+            self.compact_claims(io, agent, &mut head, space_limit);
+        }
+        self.write_head(io, agent, Some(head));
+    }
+
+    fn write_claims(
+        &self,
+        io: &mut Io<Reply>,
+        agent: AgentId,
+        head: &mut Head,
+        claims: &[LoggedClaim],
+    ) {
+        for claims in claims.chunks(MAX_ROW_LENGTH) {
             let expiry =
                 claims.iter().fold(Timestamp(0), |latest, claim| latest.max(claim.expires_at));
             let retention_deadline = io.clock.compute_retention_deadline(expiry);
@@ -425,14 +449,36 @@ impl SessionLog {
                 head.earliest_expiry = expiry;
             }
             head.claim_count += claims.len() as u32;
-            head.next_row_number += 1;
+            head.next_row_number += claims.len() as u64;
         }
-        // The extra row's worth makes one scan serve many reports.
-        if head.claim_count as usize > max_count {
-            let is_over_limit = |count| count + MAX_ROW_LENGTH > max_count;
-            self.drop_claims(io, agent, &mut head, |count, _, _| is_over_limit(count));
+    }
+
+    /// Replaces the entry's rows with those of its normalized claims, and at most `space_limit` of them.
+    fn compact_claims(
+        &self,
+        io: &mut Io<Reply>,
+        agent: AgentId,
+        head: &mut Head,
+        space_limit: Option<usize>,
+    ) {
+        let claims = self.remove_claims(io, agent, head, |_, _| true);
+        let mut entry = SessionEntry { claims, ..SessionEntry::default() };
+        // The margin makes one compaction serve many reports.
+        let max_count = space_limit.map_or(MAX_CLAIM_COUNT, |limit| MAX_CLAIM_COUNT.min(limit / 4));
+        entry.limit_claims(max_count, MAX_CLAIM_COUNT);
+        if space_limit.is_some() && entry.claims.len() > 3 * max_count {
+            entry.limit_claims(max_count, max_count);
         }
-        self.write_head(io, agent, Some(head));
+        if mutation::is_removed(Rule::WatermarkCoversDroppedClaims) {
+            entry.claims.retain(|claim| claim.kind() != ClaimKind::Watermark);
+        }
+        if !mutation::is_removed(Rule::HorizonCoversDroppedClaims) {
+            head.horizon = head.horizon.max(entry.horizon);
+        }
+        head.next_row_number = 0;
+        self.write_claims(io, agent, head, &entry.claims);
+        io.budget.charge(LOG_JOB, Cost::of_bytes(size_of_val(entry.claims.as_slice())));
+        head.next_row_number = COMPACTION_INTERVAL;
     }
 
     /// Stores another hub's `entry`, alone or merged with this log's. If it only adds to this log's, the
@@ -471,7 +517,7 @@ impl SessionLog {
             EntryKey::Record(key) => return self.write_record(io, key, None),
         };
         if let Some(mut head) = self.heads.get_head(agent) {
-            self.drop_claims(io, agent, &mut head, |_, _, _| true);
+            self.remove_claims(io, agent, &mut head, |_, _| true);
             self.write_head(io, agent, None);
         }
     }
@@ -499,56 +545,56 @@ impl SessionLog {
             if !io.budget.try_charge(LOG_JOB, Cost::of_rows(1)) {
                 break;
             }
-            self.drop_claims(io, agent, &mut head, |_, expiry, row| {
+            let claims = self.remove_claims(io, agent, &mut head, |expiry, row| {
                 expiry <= expired_until && row.retention_deadline <= run_time
             });
+            head.horizon = claims.iter().map(|claim| claim.expires_at).fold(head.horizon, Ord::max);
             self.write_head(io, agent, Some(head));
             self.scan_cursor = cursor;
         }
         (self.heads.head_count() > 0).then_some(self.next_scan_time)
     }
 
-    /// Returns how many claims an entry that has `stored_count` may have after it gets `claims`.
-    fn compute_max_claim_count(
+    /// Returns how many claims an entry that has `stored_count` may keep, if the log has no space for `claims`.
+    fn compute_space_limit(
         &self,
         store: &Store,
         stored_count: u32,
         claims: &[LoggedClaim],
-    ) -> usize {
+    ) -> Option<usize> {
         if claims.is_empty() || store.check_admission(&self.account, measure_claims(claims)).is_ok()
         {
-            return MAX_CLAIM_COUNT;
+            return None;
         }
         let usage = store.get_usage(&self.account);
         let is_within_quota =
             usage.byte_count + usage.item_count * ROW_OVERHEAD_BYTES < self.quota_bytes;
-        (stored_count as usize).max(if is_within_quota { 2 * MAX_ROW_LENGTH } else { 0 })
+        Some((stored_count as usize).max(if is_within_quota { 2 * MAX_ROW_LENGTH } else { 0 }))
     }
 
-    /// Drops the earliest rows while `should_drop` holds for the claim count and the row.
-    fn drop_claims(
+    /// Deletes the earliest rows while `should_remove` holds for their expiry and row, and returns their claims.
+    fn remove_claims(
         &self,
         io: &mut Io<Reply>,
         agent: AgentId,
         head: &mut Head,
-        should_drop: impl Fn(usize, Timestamp, &ClaimRow) -> bool,
-    ) {
+        should_remove: impl Fn(Timestamp, &ClaimRow) -> bool,
+    ) -> Vec<LoggedClaim> {
+        let mut claims = Vec::new();
         loop {
             let rows = self.scan_claims(io, agent, head, MAX_ROW_LENGTH);
             if rows.is_empty() {
-                return;
+                return claims;
             }
-            for (key @ (_, _, expiry, _), row) in rows {
+            for (key @ (_, _, expiry, _), mut row) in rows {
                 head.earliest_expiry = expiry;
-                if !should_drop(head.claim_count as usize, expiry, &row) {
-                    return;
+                if !should_remove(expiry, &row) {
+                    return claims;
                 }
                 io.store.delete(&CLAIMS, &key);
                 io.store.release_account(&self.account, measure_claims(&row.claims));
                 head.claim_count -= row.claims.len() as u32;
-                if !mutation::is_removed(Rule::HorizonCoversDroppedClaims) {
-                    head.horizon = head.horizon.max(expiry);
-                }
+                claims.append(&mut row.claims);
             }
         }
     }

@@ -227,7 +227,7 @@ mod tests {
         let io = &mut Io::new(Now::default(), Store::in_memory(), Generator::Kernel);
         let mut log = SessionLog::load(&io.store, HubId::MIN, u64::MAX);
         let expires_at = Timestamp(u64::MAX / 2);
-        let claims = vec![LoggedClaim { expires_at, digest: [1; 16] }];
+        let claims = vec![LoggedClaim { expires_at, digest: [1; 16], position: None }];
         log.extend_entry(io, AgentId::MIN, &SessionEntry { claims, ..SessionEntry::default() });
 
         let entry = SessionEntry { horizon: expires_at, ..SessionEntry::default() };

@@ -3,14 +3,16 @@
 //! The primary's has every confirmed report unless its disk was restored, so it becomes the only log with
 //! a position. The first view needs the positions of all members, and so starts with that log.
 
-use zoweave_protocol::session_log::SessionEntry;
+use zoweave_protocol::session_log::LoggedClaim;
 use zoweave_protocol::wire::feed::{LogState, Position};
-use zoweave_protocol::{AgentId, HubId, Timestamp, View};
+use zoweave_protocol::{AgentId, HubId, StateVersion, Timestamp, View};
 use zoweave_runtime::Table;
 use zoweave_runtime::store::{Account, AccountKind, Migration};
 
 use super::heads::Head;
-use super::log::{CLAIMS, HEADERS, HEADS, Header, build_account, measure_claims};
+use super::log::{
+    CLAIMS, ClaimKey, ClaimRow, HEADERS, HEADS, Header, build_account, measure_claims,
+};
 use super::voter::VOTES;
 use crate::relay::Quotas;
 use crate::table_ids;
@@ -22,8 +24,35 @@ const OLD_HEADS: Table<(HubId, AgentId), (Head, bool)> = Table::new(table_ids::S
 const OLD_MISSING_VIEWS: Table<HubId, Option<View>> = Table::new(table_ids::OLD_MISSING_VIEWS);
 const OLD_INSTALLED_LOGS: Table<(HubId, u64), Option<View>> =
     Table::new(table_ids::OLD_INSTALLED_LOGS);
-const OLD_REMOVED_ENTRIES: Table<(HubId, AgentId), (u64, SessionEntry)> =
+const OLD_REMOVED_ENTRIES: Table<(HubId, AgentId), (u64, OldEntry)> =
     Table::new(table_ids::OLD_REMOVED_SESSION_ENTRIES);
+/// Each row has claims, and their retention deadline.
+const OLD_CLAIMS: Table<ClaimKey, (Vec<OldClaim>, Timestamp)> =
+    Table::new(table_ids::SESSION_LOG_CLAIMS);
+
+/// The expiry and the digest.
+type OldClaim = (Timestamp, [u8; 16]);
+/// The version, the claims, the horizon, the mail fence and the deliveries.
+type OldEntry = (StateVersion, Vec<OldClaim>, Timestamp, u32, Vec<OldClaim>);
+
+fn convert_claims(claims: Vec<OldClaim>) -> Vec<LoggedClaim> {
+    let convert_claim = |(expires_at, digest)| LoggedClaim { expires_at, digest, position: None };
+    claims.into_iter().map(convert_claim).collect()
+}
+
+pub const ADD_CLAIM_POSITIONS: Migration = Migration {
+    format_version: 4,
+    name: "add_claim_positions",
+    run_batch: |batch| {
+        batch.rewrite_rows(&OLD_CLAIMS, |store, key, (claims, retention_deadline)| {
+            store.put(
+                &CLAIMS,
+                &key,
+                &ClaimRow { claims: convert_claims(claims), retention_deadline },
+            );
+        })
+    },
+};
 
 pub const ASSIGN_LOG_POSITIONS: Migration = Migration {
     format_version: 4,
@@ -75,12 +104,14 @@ pub const DELETE_REMOVED_ENTRIES: Migration = Migration {
     format_version: 4,
     name: "delete_removed_session_entries",
     run_batch: |batch| {
-        batch.rewrite_rows(&OLD_REMOVED_ENTRIES, |store, key @ (home, _), (_, entry)| {
+        batch.rewrite_rows(&OLD_REMOVED_ENTRIES, |store, key @ (home, _), (_, (_, claims, ..))| {
             let account = Account::root()
                 .child(AccountKind("former logs"), &())
                 .child(AccountKind("group"), &home);
-            store
-                .release_account(&account, Quotas::GROUP_ROW_BYTES + measure_claims(&entry.claims));
+            store.release_account(
+                &account,
+                Quotas::GROUP_ROW_BYTES + measure_claims(&convert_claims(claims)),
+            );
             store.delete(&OLD_REMOVED_ENTRIES, &key);
         })
     },

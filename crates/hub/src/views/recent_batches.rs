@@ -68,7 +68,8 @@ impl RecentBatches {
 /// Returns the size in memory, which exceeds the encoded one.
 fn measure_batch(batch: &Batch) -> usize {
     let claim_bytes = batch.reports.iter().map(|report| {
-        measure_claims(&report.entry.claims) + measure_claims(&report.entry.deliveries)
+        measure_claims(&report.entry.claims)
+            + size_of_val(report.entry.deliveries.as_slice()) as u64
     });
     let record_bytes = batch.records.iter().map(|(_, record)| measure_record(record));
     size_of_val(batch)

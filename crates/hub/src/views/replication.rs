@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use zoweave_protocol::collections::{Entry, HashMap};
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::session_log::{MAX_CLAIM_COUNT, SessionEntry, SessionReport};
+use zoweave_protocol::session_log::{MAX_UNNORMALIZED_CLAIM_COUNT, SessionEntry, SessionReport};
 use zoweave_protocol::wire::feed::{Batch, LogRecord, Position};
 use zoweave_protocol::wire::split_into_batches;
 use zoweave_protocol::wire::view::ViewRequest;
@@ -163,7 +163,7 @@ impl Member {
                 let merged = entry.into_mut();
                 merged.is_complete |= report.is_complete;
                 merged.entry.merge(report.entry);
-                if merged.entry.claims.len() > 2 * MAX_CLAIM_COUNT {
+                if merged.entry.claims.len() > MAX_UNNORMALIZED_CLAIM_COUNT {
                     merged.entry.normalize_claims();
                 }
             }

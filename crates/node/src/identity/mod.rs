@@ -191,8 +191,20 @@ impl Identity {
     }
 
     /// See [`Sessions::may_lack_import`].
-    pub fn may_lack_import(&self, id: AgentId, fence: u32, expires_at: Timestamp) -> bool {
-        self.sessions.may_lack_import(id, fence, expires_at)
+    pub fn may_lack_import(
+        &self,
+        context: &Context,
+        id: AgentId,
+        fence: u32,
+        send: Option<SendIdentity>,
+        claim: LoggedClaim,
+    ) -> bool {
+        self.sessions.may_lack_import(&context.io.store, id, fence, send, claim)
+    }
+
+    /// See [`Sessions::has_ordered_import`].
+    pub fn has_ordered_import(&self, context: &Context, id: AgentId, claim: LoggedClaim) -> bool {
+        self.sessions.has_ordered_import(&context.io.store, id, claim)
     }
 
     /// Whether the agent has recovered, and has yet to import its entry.

@@ -4,7 +4,8 @@ use std::ops::{Bound, RangeBounds, RangeInclusive};
 use std::str::FromStr;
 
 use zoweave_client::types::{AgentState, ApiError, ListQuery};
-use zoweave_protocol::session_log::LoggedClaim;
+use zoweave_protocol::send_identity::SendIdentity;
+use zoweave_protocol::session_log::{ClaimKind, ClaimPosition, LoggedClaim};
 use zoweave_protocol::{AgentId, FailureReason, MessageId, Name, Now, Timestamp};
 use zoweave_runtime::{LinkId, Store};
 
@@ -77,7 +78,7 @@ impl Services<'_, '_> {
         self.identity.get_agent(agent).map(|agent| agent.name().clone())
     }
 
-    /// Returns the session log's form of the message `id` from `sender` to the local `agent`.
+    /// Returns the session log's form of the message `id` from `sender` to the local `agent`, without its position.
     pub fn build_claim(
         &self,
         agent: AgentId,
@@ -86,7 +87,23 @@ impl Services<'_, '_> {
         expires_at: Timestamp,
     ) -> LoggedClaim {
         let agent = self.identity.get_agent(agent).expect("the agent has a session");
-        LoggedClaim { expires_at, digest: LoggedClaim::compute_digest(agent.name(), sender, id) }
+        LoggedClaim {
+            expires_at,
+            digest: LoggedClaim::compute_digest(agent.name(), sender, id),
+            position: None,
+        }
+    }
+
+    /// Returns the position of the claims and markers of `send`, from `sender` to the local `agent`.
+    pub fn compute_claim_position(
+        &self,
+        agent: AgentId,
+        sender: AgentId,
+        send: Option<SendIdentity>,
+        is_in_order: bool,
+    ) -> Option<ClaimPosition> {
+        let kind = if is_in_order { ClaimKind::InOrder } else { ClaimKind::OutOfOrder };
+        ClaimPosition::from_send(self.identity.get_agent(agent)?.name(), sender, &send?, kind)
     }
 
     pub fn get_fence(&self, agent: AgentId) -> u32 {

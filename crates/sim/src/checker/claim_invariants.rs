@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use zoweave_protocol::session_log::{LoggedClaim, SessionEntry};
+use zoweave_protocol::session_log::{ClaimKind, LoggedClaim, SessionEntry};
 use zoweave_protocol::{AgentId, Epoch, Failure, FailureReason, HubId, Timestamp};
 
 use super::log_model::has_majority;
@@ -20,10 +20,13 @@ const EXPIRED_UNPROCESSED: Failure =
 pub(super) struct ClaimInvariants {
     /// The claims that a primary has sent to another member.
     replicated_digests: BTreeSet<[u8; 16]>,
+    replicated_watermarks: BTreeSet<LoggedClaim>,
     /// The hubs whose disks have had each claim, by group.
     holders: BTreeMap<([u8; 16], HubId), BTreeSet<HubId>>,
-    /// The agent and the first expiry of each reported claim.
-    reported_claims: BTreeMap<[u8; 16], (AgentId, Timestamp)>,
+    /// The first report of each claim, with its agent.
+    reported_claims: BTreeMap<[u8; 16], (AgentId, LoggedClaim)>,
+    /// The watermarks that each hub has stored, by group and agent.
+    watermarks: BTreeMap<(HubId, HubId, AgentId), BTreeSet<LoggedClaim>>,
     /// The highest horizon that each hub has stored, by group and agent.
     horizons: BTreeMap<(HubId, HubId, AgentId), Timestamp>,
     /// Each with the history index of its grant.
@@ -43,13 +46,13 @@ impl Check<'_> for ClaimInvariants {
         match record.observation {
             Observation::Hub { fact: HubFact::ClaimsReceived(ref claims), .. } => {
                 self.replicated_digests.extend(claims.iter().map(|claim| claim.digest));
+                self.replicated_watermarks
+                    .extend(claims.iter().filter(|claim| claim.kind() == ClaimKind::Watermark));
             }
             Observation::Log { fact: LogFact::ReportsReceived(ref reports), .. } => {
                 for report in reports {
                     for claim in &report.entry.claims {
-                        self.reported_claims
-                            .entry(claim.digest)
-                            .or_insert((report.agent, claim.expires_at));
+                        self.reported_claims.entry(claim.digest).or_insert((report.agent, *claim));
                     }
                 }
             }
@@ -58,6 +61,10 @@ impl Check<'_> for ClaimInvariants {
                 for entry in &change.entries {
                     let horizon = self.horizons.entry((hub, home, entry.agent)).or_default();
                     *horizon = entry.head.unwrap_or_default().horizon.max(*horizon);
+                    self.watermarks
+                        .entry((hub, home, entry.agent))
+                        .or_default()
+                        .extend(&entry.watermarks);
                     for &digest in &entry.added_digests {
                         self.holders.entry((digest, home)).or_default().insert(hub);
                     }
@@ -73,7 +80,10 @@ impl Check<'_> for ClaimInvariants {
                 let Some(agent) = model.find_agent(node, &received.agent) else { return Ok(()) };
                 self.handler_runs.entry(agent).or_default().push(HandlerRun {
                     message,
-                    claim: LoggedClaim { expires_at: received.expires_at, digest },
+                    claim: LoggedClaim {
+                        expires_at: received.expires_at,
+                        ..self.reported_claims[&digest].1
+                    },
                     sequence_number: model.get_attach(node, agent).sequence_number,
                 });
             }
@@ -145,14 +155,17 @@ impl Check<'_> for ClaimInvariants {
 }
 
 impl ClaimInvariants {
-    /// A member that is over a limit stores a claim by raising the entry's horizon.
+    /// A member that is over a limit stores a claim by raising the entry's horizon or a watermark.
     fn is_stored_by_majority(&self, model: &Model, digest: [u8; 16]) -> bool {
-        let Some(&(agent, expires_at)) = self.reported_claims.get(&digest) else { return false };
+        let Some(&(agent, claim)) = self.reported_claims.get(&digest) else { return false };
         let is_holder = |hub, home| {
             self.holders.get(&(digest, home)).is_some_and(|hubs| hubs.contains(&hub))
-                || self.horizons.get(&(hub, home, agent)) >= Some(&expires_at)
+                || self.horizons.get(&(hub, home, agent)) >= Some(&claim.expires_at)
+                || (self.watermarks.get(&(hub, home, agent)).into_iter().flatten())
+                    .any(|watermark| watermark.covers_claim(&claim))
         };
-        self.replicated_digests.contains(&digest)
+        (self.replicated_digests.contains(&digest)
+            || self.replicated_watermarks.iter().any(|watermark| watermark.covers_claim(&claim)))
             && model
                 .list_groups()
                 .any(|group| has_majority(group, |hub| is_holder(hub, group.home)))
@@ -161,7 +174,10 @@ impl ClaimInvariants {
 
 impl HandlerRun {
     fn is_covered_by(&self, entry: &SessionEntry) -> bool {
-        entry.claims.iter().any(|claim| claim.digest == self.claim.digest)
+        entry
+            .claims
+            .iter()
+            .any(|claim| claim.digest == self.claim.digest || claim.covers_claim(&self.claim))
             || self.claim.expires_at <= entry.horizon
             || self.sequence_number < entry.mail_fence
     }

@@ -47,6 +47,7 @@ struct GroupHistory {
 #[derive(Clone, Default)]
 struct Log {
     entries: BTreeMap<AgentId, (StoredHead, BTreeSet<[u8; 16]>)>,
+    watermarks: BTreeMap<AgentId, Vec<LoggedClaim>>,
     /// Of the entries' summaries.
     fingerprint: u128,
     /// The tag, while the log is clean.
@@ -203,7 +204,9 @@ impl QuorumInvariants {
                 let mut claims = self.reports.get(key).into_iter().flatten();
                 head.summary.version >= *version
                     && claims.all(|claim| {
-                        digests.contains(&claim.digest) || claim.expires_at <= head.horizon
+                        digests.contains(&claim.digest)
+                            || claim.expires_at <= head.horizon
+                            || log.has_watermark(*agent, claim)
                     })
             });
             let find_since = || self.groups[&home].find_first_index(earlier_number);
@@ -261,6 +264,7 @@ impl Log {
         for entry in &change.entries {
             let agent = entry.agent;
             let old = self.entries.remove(&agent);
+            self.watermarks.insert(agent, entry.watermarks.clone());
             for head in old.iter().map(|(head, _)| head).chain(&entry.head) {
                 self.fingerprint ^= hash_summary(agent, head.summary);
             }
@@ -274,6 +278,14 @@ impl Log {
             self.entries.insert(agent, (head, digests));
         }
         items
+    }
+
+    fn has_watermark(&self, agent: AgentId, claim: &LoggedClaim) -> bool {
+        self.watermarks
+            .get(&agent)
+            .into_iter()
+            .flatten()
+            .any(|watermark| watermark.covers_claim(claim))
     }
 
     fn list_items(&self) -> impl Iterator<Item = Item> {

@@ -9,6 +9,7 @@ use zoweave_protocol::acting::{ActingAttachment, ViewCertificate, expand_attachm
 use zoweave_protocol::content::MessageContent;
 use zoweave_protocol::key_log::RotationKind;
 use zoweave_protocol::sealing::{SealRequest, Sealer};
+use zoweave_protocol::session_log::LoggedDelivery;
 use zoweave_protocol::wire::group::{AgentUpdate, GroupBody, GroupReply, GroupView};
 use zoweave_protocol::wire::lookup::Submission;
 use zoweave_protocol::wire::relay::Transfer;
@@ -163,7 +164,10 @@ impl Driver {
             {
                 for reply in replies {
                     if let Verdict::ImportEntry(Some(entry)) = &mut reply.verdict {
-                        entry.deliveries.extend(&entry.claims);
+                        entry.deliveries.extend(entry.claims.iter().map(|claim| LoggedDelivery {
+                            expires_at: claim.expires_at,
+                            mac: claim.digest,
+                        }));
                     }
                 }
             }

@@ -208,25 +208,39 @@ fn new_entry_keeps_the_imported_claims() {
     });
 }
 
+/// Restores a recipient whose entry has dropped a handled message's claim, which may have no position.
+fn restore_with_dropped_claim(script: &mut Script, has_position: bool) {
+    let mut report_count = 0;
+    script.simulation.set_frame_filter(move |sender, _, frame| {
+        if let (NODE, Frame::Session(SessionFrame::Report { reports, .. })) = (sender, frame)
+            && let [claim] = &mut reports[0].entry.claims[..]
+        {
+            claim.position.take_if(|_| !has_position);
+            report_count += 1;
+            // They stand for as many messages that expire later.
+            let digests =
+                (1..MAX_CLAIM_COUNT as u128).filter(|_| report_count > 1).map(u128::to_be_bytes);
+            let claim = *claim;
+            reports[0].entry.claims.extend(digests.map(|digest| LoggedClaim { digest, ..claim }));
+        }
+        FrameAction::Deliver
+    });
+    let backup = start_handler(script);
+    script.send_message();
+    script.restore_node(&backup);
+}
+
 #[test]
-fn claim_that_a_full_log_dropped_is_covered_by_the_horizon() {
+fn claim_that_a_full_log_dropped_is_covered_by_a_watermark() {
+    assert_counterexample(Rule::WatermarkCoversDroppedClaims, |script| {
+        restore_with_dropped_claim(script, true)
+    });
+}
+
+#[test]
+fn claim_of_version_0_3_that_a_full_log_dropped_is_covered_by_the_horizon() {
     assert_counterexample(Rule::HorizonCoversDroppedClaims, |script| {
-        let backup = start_handler(script);
-        // Stands for as many messages that expire later.
-        script.simulation.set_frame_filter(|sender, _, frame| {
-            if let (NODE, Frame::Session(SessionFrame::Report { reports, .. })) = (sender, frame)
-                && let [claim] = reports[0].entry.claims[..]
-            {
-                let digests = (1..MAX_CLAIM_COUNT as u128).map(u128::to_be_bytes);
-                reports[0]
-                    .entry
-                    .claims
-                    .extend(digests.map(|digest| LoggedClaim { digest, ..claim }));
-            }
-            FrameAction::Deliver
-        });
-        script.send_message();
-        script.restore_node(&backup);
+        restore_with_dropped_claim(script, false)
     });
 }
 

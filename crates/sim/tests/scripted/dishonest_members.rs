@@ -147,8 +147,11 @@ fn follower_refuses_entries_beyond_the_groups_quota() {
 fn follower_without_space_keeps_no_claims_beyond_the_groups_quota() {
     let mut simulation = start_with_small_quota();
     simulation.set_disk_full(Host::Hub(1), true);
-    let build_claim =
-        |time| LoggedClaim { expires_at: Timestamp(u64::MAX - time), digest: [0; 16] };
+    let build_claim = |time| LoggedClaim {
+        expires_at: Timestamp(u64::MAX - time),
+        digest: [0; 16],
+        position: None,
+    };
     let entry = SessionEntry { claims: (0..500).map(build_claim).collect(), ..Default::default() };
 
     let heads = flood_follower(&mut simulation, 16, &entry);

@@ -17,7 +17,8 @@ use crate::session_log::{HOME, NODE, SETTLE_TIME, list_other_hubs, start_pair, w
 const HUB_COUNT: usize = 4;
 const OWNER: AgentId = AgentId::MIN;
 const OTHER_AGENT: AgentId = AgentId::MAX;
-const EXPIRED_CLAIM: LoggedClaim = LoggedClaim { expires_at: Timestamp(1), digest: [1; 16] };
+const EXPIRED_CLAIM: LoggedClaim =
+    LoggedClaim { expires_at: Timestamp(1), digest: [1; 16], position: None };
 
 /// A constructed history of the group of hub 0.
 struct LogHistory {
@@ -58,6 +59,7 @@ impl LogHistory {
             };
             EntryChange {
                 agent,
+                watermarks: Vec::new(),
                 head: Some(StoredHead { horizon, ..StoredHead::default() }),
                 added_digests: digests(has_claim),
                 removed_digests: digests(!has_claim),

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::send_identity::SendIdentity;
-use zoweave_protocol::session_log::{LoggedClaim, SessionEntry};
+use zoweave_protocol::session_log::{ClaimKind, ClaimPosition, LoggedClaim, SessionEntry};
 use zoweave_protocol::settings::{MAX_MESSAGE_TTL, MAX_NOTICE_TTL};
 use zoweave_protocol::wire::session::NodeState;
 use zoweave_protocol::{AgentId, AlertKind, Timestamp};
@@ -20,8 +20,12 @@ use crate::identity::keys::{AGENTS, Controller};
 use crate::{Context, Reply, table_ids};
 
 const IMPORTS: Table<AgentId, Import> = Table::new(table_ids::IMPORTS);
-/// The expiry of each claim, and whether its message was delivered, by its digest.
-const IMPORTED_CLAIMS: Table<(AgentId, [u8; 16]), (Timestamp, bool)> =
+/// The claims and the watermarks, by their digests.
+const IMPORTED_CLAIMS: Table<(AgentId, [u8; 16]), ImportedClaim> =
+    Table::new(table_ids::IMPORTED_CLAIMS);
+/// The rows of formats 2 and 3 end before `watermark_horizon` and `position`.
+const OLD_IMPORTS: Table<AgentId, OldImport> = Table::new(table_ids::IMPORTS);
+const OLD_IMPORTED_CLAIMS: Table<(AgentId, [u8; 16]), (Timestamp, bool)> =
     Table::new(table_ids::IMPORTED_CLAIMS);
 const IMPORT_JOB: Job = Job("imported claims");
 
@@ -32,12 +36,46 @@ pub const MAIL_FENCES: Migration = Migration {
     run_batch: |batch| {
         batch.rewrite_rows(&AGENTS, |store, id, (agent, _)| {
             if let fence @ 1.. = agent.fence {
-                let import = Import { fence, mail_fence: fence, ..Import::default() };
-                store.put(&IMPORTS, &id, &import);
+                store.put(&OLD_IMPORTS, &id, &(fence, fence, None, Timestamp(0), None, false));
             }
         })
     },
 };
+
+pub const ADD_WATERMARK_HORIZONS: Migration = Migration {
+    format_version: 4,
+    name: "watermark_horizons",
+    run_batch: |batch| {
+        const EXTENDED_IMPORTS: Table<AgentId, (OldImport, Timestamp)> =
+            Table::new(table_ids::IMPORTS);
+        batch.rewrite_rows(&OLD_IMPORTS, |store, id, old| {
+            store.put(&EXTENDED_IMPORTS, &id, &(old, Timestamp(0)));
+        })
+    },
+};
+
+pub const ADD_IMPORTED_POSITIONS: Migration = Migration {
+    format_version: 4,
+    name: "imported_positions",
+    run_batch: |batch| {
+        batch.rewrite_rows(&OLD_IMPORTED_CLAIMS, |store, key, (expires_at, is_delivered)| {
+            store.put(
+                &IMPORTED_CLAIMS,
+                &key,
+                &ImportedClaim { expires_at, is_delivered, position: None },
+            );
+        })
+    },
+};
+
+type OldImport = (u32, u32, Option<Timestamp>, Timestamp, Option<Timestamp>, bool);
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+struct ImportedClaim {
+    expires_at: Timestamp,
+    is_delivered: bool,
+    position: Option<ClaimPosition>,
+}
 
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Import {
@@ -52,6 +90,35 @@ pub(super) struct Import {
     claims_deadline: Option<Timestamp>,
     /// Whether a recovery has raised an alert since the last attach.
     has_raised_alert: bool,
+    /// The latest expiry of any watermark.
+    watermark_horizon: Timestamp,
+}
+
+impl Import {
+    /// Returns the latest expiry of any dropped claim that may stand for the message of `claim` and `send`.
+    fn compute_horizon(
+        &self,
+        store: &Store,
+        id: AgentId,
+        claim: LoggedClaim,
+        send: Option<SendIdentity>,
+    ) -> Timestamp {
+        let Some(position) = claim.position.filter(|_| self.watermark_horizon > self.horizon)
+        else {
+            return self.horizon.max(self.watermark_horizon);
+        };
+        let is_covered = |watermark: ClaimPosition| {
+            // A restored sender can accept an idempotency key again, which yields another timestamp.
+            let may_repeat_other_send = send.is_some_and(|send| {
+                send.may_repeat_lost_send
+                    || (send.digest.is_some() && watermark.sender_fence != Some(send.sender_fence))
+            });
+            position.timestamp <= watermark.timestamp || may_repeat_other_send
+        };
+        (store.get(&IMPORTED_CLAIMS, &(id, position.compute_watermark_digest())))
+            .filter(|watermark| watermark.position.is_some_and(is_covered))
+            .map_or(self.horizon, |watermark| watermark.expires_at.max(self.horizon))
+    }
 }
 
 pub(super) fn load_imports(io: &mut Io<Reply>) -> HashMap<AgentId, Import> {
@@ -95,16 +162,29 @@ impl Sessions {
                 })
         };
         is_below_mail_fence
-            || (number < import.fence && earliest_expiry.min(claim.expires_at) <= import.horizon)
+            || (number < import.fence
+                && earliest_expiry.min(claim.expires_at)
+                    <= import.compute_horizon(&io.store, id, claim, send))
             || (import.claims_deadline.is_some()
                 && (io.store.get(&IMPORTED_CLAIMS, &(id, claim.digest)))
-                    .is_some_and(|(expires_at, _)| !is_of_earlier_message(expires_at)))
+                    .is_some_and(|imported| !is_of_earlier_message(imported.expires_at)))
     }
 
     /// Whether an earlier state of the agent is known to have delivered the message of `claim`.
     pub fn has_lost_delivery(&self, store: &Store, id: AgentId, claim: LoggedClaim) -> bool {
         self.imports.contains_key(&id)
-            && store.get(&IMPORTED_CLAIMS, &(id, claim.digest)) == Some((claim.expires_at, true))
+            && (store.get(&IMPORTED_CLAIMS, &(id, claim.digest))).is_some_and(|imported| {
+                imported.is_delivered && imported.expires_at == claim.expires_at
+            })
+    }
+
+    /// Whether `claim` is imported with its expiry, and its own position does not show it as out of order.
+    pub fn has_ordered_import(&self, store: &Store, id: AgentId, claim: LoggedClaim) -> bool {
+        self.imports.contains_key(&id)
+            && store.get(&IMPORTED_CLAIMS, &(id, claim.digest)).is_some_and(|imported| {
+                imported.expires_at == claim.expires_at
+                    && imported.position.is_none_or(|position| position.kind == ClaimKind::InOrder)
+            })
     }
 
     pub fn get_imported_expiry(
@@ -114,7 +194,7 @@ impl Sessions {
         digest: [u8; 16],
     ) -> Option<Timestamp> {
         self.imports.get(&id)?;
-        store.get(&IMPORTED_CLAIMS, &(id, digest)).map(|(expires_at, _)| expires_at)
+        store.get(&IMPORTED_CLAIMS, &(id, digest)).map(|imported| imported.expires_at)
     }
 
     /// Deletes the import of `claim`, unless it has another expiry.
@@ -124,10 +204,20 @@ impl Sessions {
         }
     }
 
-    /// Whether the imports may lack a claim with `expires_at` that a state with `fence` reported.
-    pub fn may_lack_import(&self, id: AgentId, fence: u32, expires_at: Timestamp) -> bool {
+    /// Whether the imports may lack a claim or marker that a state with `fence` reported, with the expiry and
+    /// the position of `claim`.
+    pub fn may_lack_import(
+        &self,
+        store: &Store,
+        id: AgentId,
+        fence: u32,
+        send: Option<SendIdentity>,
+        claim: LoggedClaim,
+    ) -> bool {
         self.imports.get(&id).is_some_and(|import| {
-            fence < import.mail_fence || (fence < import.fence && expires_at <= import.horizon)
+            fence < import.mail_fence
+                || (fence < import.fence
+                    && claim.expires_at <= import.compute_horizon(store, id, claim, send))
         })
     }
 
@@ -180,7 +270,12 @@ impl Sessions {
             let is_delivered = delivery_key.as_ref().is_some_and(|key| {
                 entry.deliveries.binary_search(&claim.authenticate_delivery(key)).is_ok()
             });
-            io.store.put(&IMPORTED_CLAIMS, &(id, claim.digest), &(claim.expires_at, is_delivered));
+            let LoggedClaim { expires_at, digest, position } = *claim;
+            io.store.put(
+                &IMPORTED_CLAIMS,
+                &(id, digest),
+                &ImportedClaim { expires_at, is_delivered, position },
+            );
         }
         io.budget.charge(IMPORT_JOB, Cost::of_rows(entry.claims.len()));
         let import = self.imports.entry(id).or_default();
@@ -189,6 +284,9 @@ impl Sessions {
         }
         (import.fence, import.mail_fence, import.horizon) =
             (fence, entry.mail_fence, entry.horizon);
+        let last_watermark =
+            entry.claims.iter().rfind(|claim| claim.kind() == ClaimKind::Watermark);
+        import.watermark_horizon = last_watermark.map_or(Timestamp(0), |claim| claim.expires_at);
         import.claims_deadline = entry.claims.last().map(|_| compute_lifetime_end(io));
         io.store.put(&IMPORTS, &id, import);
         self.write_version(&mut io.store, id, entry.version);
@@ -224,8 +322,13 @@ impl Sessions {
         let Import { mail_fence, horizon, claims_deadline, .. } =
             self.imports.get(&id).copied().unwrap_or_default();
         let limit = if claims_deadline.is_some() { usize::MAX } else { 0 };
-        let claims = (store.scan_prefix(&IMPORTED_CLAIMS, &id, limit).into_iter())
-            .map(|((_, digest), (expires_at, _))| LoggedClaim { expires_at, digest });
+        let claims = (store.scan_prefix(&IMPORTED_CLAIMS, &id, limit).into_iter()).map(
+            |((_, digest), ImportedClaim { expires_at, position, .. })| LoggedClaim {
+                expires_at,
+                digest,
+                position,
+            },
+        );
         let (version, claims) = (self[id].version, claims.collect());
         SessionEntry { version, claims, horizon, mail_fence, deliveries: Vec::new() }
     }

@@ -26,7 +26,7 @@ use zoweave_runtime::{LinkId, Timers};
 
 use self::grants::{GrantState, LoginQueue};
 use self::imports::Import;
-pub use self::imports::MAIL_FENCES;
+pub use self::imports::{ADD_IMPORTED_POSITIONS, ADD_WATERMARK_HORIZONS, MAIL_FENCES};
 pub use self::login::{LOGIN_RETRY_DELAY, LOGIN_TIMEOUT, LoginDraft};
 use self::reattachment::Sweeps;
 pub use self::session::{Attachment, SentLogin, Session};

@@ -3,7 +3,7 @@
 
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::session_log::{LoggedClaim, SessionEntry, SessionReport};
+use zoweave_protocol::session_log::{LoggedClaim, LoggedDelivery, SessionEntry, SessionReport};
 use zoweave_protocol::wire::session::{Confirmation, LinkBatches};
 use zoweave_protocol::wire::{SessionFrame, split_into_batches};
 use zoweave_protocol::{AgentId, StateVersion};
@@ -55,7 +55,12 @@ impl Sessions {
     }
 
     /// Adds to the report of an attached agent that a consumer has acknowledged a claim.
-    pub fn report_delivery(&mut self, context: &mut Context, id: AgentId, delivery: LoggedClaim) {
+    pub fn report_delivery(
+        &mut self,
+        context: &mut Context,
+        id: AgentId,
+        delivery: LoggedDelivery,
+    ) {
         if !self.unsent_reports.contains_key(&id) {
             self.advance_version(context, id);
         }

@@ -1,7 +1,7 @@
 //! Further entries in the session log, which say what a logged claim does not mean.
 //!
 //! By itself, an imported claim means that a handler may have run, after all earlier messages of its
-//! stream were claimed. A marker has the claim's expiry, so a horizon that covers one covers both.
+//! stream were claimed. A marker has the claim's expiry and position, so whatever covers a dropped one covers both.
 
 use serde::Serialize;
 use zoweave_protocol::collections::HashMap;
@@ -9,7 +9,7 @@ use zoweave_protocol::content::Disposition;
 use zoweave_protocol::session_log::LoggedClaim;
 use zoweave_protocol::{AgentId, FailureReason, SendId, Timestamp};
 
-use super::logged_claims::may_have_lost_claim;
+use super::logged_claims::{build_message_claim, may_have_lost_claim};
 use super::tables::{InboxKey, InboxMessage, UNFINISHED};
 use crate::messaging::outbox::marker_quota::{MarkerKind, try_charge_marker};
 use crate::messaging::services::Services;
@@ -43,19 +43,17 @@ enum Marker {
     FailedInOrder,
 }
 
-/// Returns the markers that accompany the claim of an unfinished message.
+/// Returns the markers that accompany the `claim` of an unfinished message.
 pub(super) fn list_claim_markers(
     services: &Services,
     key: InboxKey,
     message: &InboxMessage,
+    claim: LoggedClaim,
     is_out_of_order: bool,
 ) -> Vec<LoggedClaim> {
-    let expires_at = message.copy.expires_at;
     let mut markers =
-        list_release_overrides(services, key, expires_at, message.send.id, message.release_count);
-    markers.extend(
-        is_out_of_order.then(|| build_marker(services, key, expires_at, Marker::OutOfOrder)),
-    );
+        list_release_overrides(services, key, claim, message.send.id, message.release_count);
+    markers.extend(is_out_of_order.then(|| build_marker(services, key, claim, Marker::OutOfOrder)));
     markers
 }
 
@@ -63,20 +61,24 @@ pub(super) fn list_claim_markers(
 pub(super) fn list_release_overrides(
     services: &Services,
     key: InboxKey,
-    expires_at: Timestamp,
+    claim: LoggedClaim,
     send_id: SendId,
     release_count: u8,
 ) -> Vec<LoggedClaim> {
     let marker = Marker::ClaimedAgain(send_id, release_count);
-    Vec::from_iter((release_count > 0).then(|| build_marker(services, key, expires_at, marker)))
+    Vec::from_iter((release_count > 0).then(|| build_marker(services, key, claim, marker)))
 }
 
-/// Returns the markers that accompany the claim of a receipt with `needs_logged_claim`.
-pub fn list_outcome_markers(services: &Services, receipt: &Receipt) -> Vec<LoggedClaim> {
+/// Returns the markers that accompany the `claim` of a receipt with `needs_logged_claim`.
+pub fn list_outcome_markers(
+    services: &Services,
+    receipt: &Receipt,
+    claim: LoggedClaim,
+) -> Vec<LoggedClaim> {
     let key = InboxKey { agent: receipt.agent, sender: receipt.peer, id: receipt.message_id };
     let expires_at = receipt.message_expires_at;
     let marker = if receipt.is_in_order { Marker::FailedInOrder } else { Marker::OutOfOrder };
-    let mut markers = vec![build_marker(services, key, expires_at, marker)];
+    let mut markers = vec![build_marker(services, key, claim, marker)];
     if let Disposition::Finished(Err(failure)) = receipt.disposition
         && !failure.may_have_been_processed
         && !may_have_lost_claim(
@@ -90,7 +92,7 @@ pub fn list_outcome_markers(services: &Services, receipt: &Receipt) -> Vec<Logge
         markers.push(build_marker(
             services,
             key,
-            expires_at,
+            claim,
             Marker::Unprocessed(expires_at, failure.reason),
         ));
     }
@@ -118,7 +120,8 @@ impl UnreportedReleases {
         {
             message.release_count += 1;
             let marker = Marker::Released(message.send.id, message.release_count);
-            let marker = build_marker(services, key, message.copy.expires_at, marker);
+            let claim = build_message_claim(services, key, message, true);
+            let marker = build_marker(services, key, claim, marker);
             if services.is_attached(key.agent) {
                 services.identity.report_claim(services.context, key.agent, marker);
             } else {
@@ -160,9 +163,11 @@ pub(super) fn is_still_released(
         && !is_imported(services, key, Marker::OutOfOrder)
         && !is_imported(services, key, Marker::FailedInOrder)
         && !services.identity.may_lack_import(
+            services.context,
             key.agent,
             message.recipient_sequence_number,
-            message.copy.expires_at,
+            message.send.latest,
+            build_message_claim(services, key, message, true),
         )
 }
 
@@ -184,25 +189,26 @@ pub(super) fn was_claimed_in_order(
     expires_at: Timestamp,
 ) -> bool {
     let claim = services.build_claim(key.agent, key.sender, key.id, expires_at);
-    services.identity.get_imported_expiry(services.context, key.agent, claim.digest)
-        == Some(expires_at)
+    services.identity.has_ordered_import(services.context, key.agent, claim)
         && !is_imported(services, key, Marker::OutOfOrder)
         && !services.store().contains(&UNFINISHED, &key)
 }
 
 fn is_imported(services: &Services, key: InboxKey, marker: Marker) -> bool {
-    let digest = build_marker(services, key, Timestamp::default(), marker).digest;
+    let digest = compute_digest(services, key, marker);
     services.identity.get_imported_expiry(services.context, key.agent, digest).is_some()
 }
 
 fn build_marker(
     services: &Services,
     key: InboxKey,
-    expires_at: Timestamp,
+    claim: LoggedClaim,
     marker: Marker,
 ) -> LoggedClaim {
+    LoggedClaim { digest: compute_digest(services, key, marker), ..claim }
+}
+
+fn compute_digest(services: &Services, key: InboxKey, marker: Marker) -> [u8; 16] {
     let agent = services.identity.get_agent(key.agent).expect("the agent has a session");
-    let digest =
-        LoggedClaim::compute_fact_digest(agent.name(), &("inbox", key.sender, key.id, marker));
-    LoggedClaim { expires_at, digest }
+    LoggedClaim::compute_fact_digest(agent.name(), &("inbox", key.sender, key.id, marker))
 }

@@ -4,7 +4,7 @@ use std::ops::Bound;
 
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::send_identity::SendIdentity;
-use zoweave_protocol::session_log::{MAX_CLAIM_COUNT, SessionEntry};
+use zoweave_protocol::session_log::{LoggedClaim, MAX_UNNORMALIZED_CLAIM_COUNT, SessionEntry};
 use zoweave_protocol::{AgentId, StateVersion, Timestamp};
 use zoweave_runtime::scheduling::{Cost, Job};
 
@@ -57,10 +57,10 @@ impl ClaimCollections {
 impl Collection {
     /// Returns whether another page follows.
     fn read_page(&mut self, services: &mut Services, agent: AgentId) -> bool {
-        if self.entry.claims.len() > 2 * MAX_CLAIM_COUNT {
+        if self.entry.claims.len() > MAX_UNNORMALIZED_CLAIM_COUNT {
             self.entry.normalize_claims();
         }
-        let facts = read_logged_facts(services.store(), agent, self.last_outbox_key, PAGE_LENGTH);
+        let facts = read_logged_facts(services, agent, self.last_outbox_key, PAGE_LENGTH);
         if let Some(&(key, _)) = facts.last() {
             self.last_outbox_key = Some(key);
             services.context.io.budget.charge(COLLECTION, Cost::of_rows(facts.len()));
@@ -73,29 +73,27 @@ impl Collection {
             for (key, row) in services.store().scan(&UNFINISHED, range, PAGE_LENGTH) {
                 keys.push(key);
                 if row.is_claimed() || row.failed_attempt_count > 0 {
-                    claims.push(services.build_claim(
-                        agent,
-                        key.sender,
-                        key.id,
-                        row.copy.expires_at,
-                    ));
-                    claims.extend(list_claim_markers(services, key, &row, row.is_task_update()));
+                    let is_out_of_order = row.is_task_update();
+                    let claim = build_message_claim(services, key, &row, !is_out_of_order);
+                    claims.push(claim);
+                    claims.extend(list_claim_markers(services, key, &row, claim, is_out_of_order));
                 }
             }
         } else {
             for (key, row) in services.store().scan(&FINISHED, range, PAGE_LENGTH) {
                 keys.push(key);
-                claims.push(services.build_claim(agent, key.sender, key.id, row.expires_at));
+                let receipt = build_outcome_receipt(key, row);
+                let claim = receipt.build_claim(services);
+                claims.push(claim);
                 claims.extend(list_release_overrides(
                     services,
                     key,
-                    row.expires_at,
+                    claim,
                     row.send.id,
                     row.release_count,
                 ));
-                let receipt = build_outcome_receipt(key, row);
                 if receipt.needs_logged_claim {
-                    claims.extend(list_outcome_markers(services, &receipt));
+                    claims.extend(list_outcome_markers(services, &receipt, claim));
                 }
             }
         }
@@ -115,11 +113,25 @@ pub(super) fn report_claim(
 ) -> StateVersion {
     let has_overtaken =
         message.is_task_update() && backlog.streams.has_earlier_unclaimed(key, message);
-    for marker in list_claim_markers(services, key, message, has_overtaken) {
+    let claim = build_message_claim(services, key, message, !has_overtaken);
+    for marker in list_claim_markers(services, key, message, claim, has_overtaken) {
         services.identity.report_claim(services.context, key.agent, marker);
     }
-    let claim = services.build_claim(key.agent, key.sender, key.id, message.copy.expires_at);
     services.identity.report_claim(services.context, key.agent, claim)
+}
+
+pub(super) fn build_message_claim(
+    services: &Services,
+    key: InboxKey,
+    message: &InboxMessage,
+    is_in_order: bool,
+) -> LoggedClaim {
+    let position =
+        services.compute_claim_position(key.agent, key.sender, message.send.latest, is_in_order);
+    LoggedClaim {
+        position,
+        ..services.build_claim(key.agent, key.sender, key.id, message.copy.expires_at)
+    }
 }
 
 /// Deletes the imported claim of the delivered message `finished`, if `send` has other content and
@@ -149,7 +161,10 @@ pub(super) fn may_have_lost_claim(
     send: Option<SendIdentity>,
     expires_at: Timestamp,
 ) -> bool {
-    let build_claim = || services.build_claim(key.agent, key.sender, key.id, expires_at);
+    let build_claim = || LoggedClaim {
+        position: services.compute_claim_position(key.agent, key.sender, send, true),
+        ..services.build_claim(key.agent, key.sender, key.id, expires_at)
+    };
     (services.identity).may_have_lost_claim(
         services.context,
         key.agent,

@@ -5,7 +5,7 @@
 
 use serde::Serialize;
 use zoweave_protocol::collections::{HashMap, HashSet};
-use zoweave_protocol::session_log::LoggedClaim;
+use zoweave_protocol::session_log::{ClaimPosition, LoggedClaim};
 use zoweave_protocol::{
     AgentId, Failure, FailureReason, MessageId, SendId, StateVersion, Timestamp,
 };
@@ -92,11 +92,7 @@ impl Outbox {
             let row = services.store().get(&LOGGED_FACTS, &(agent, message.expires_at, id));
             let may_have_lost_failure = message.recipient_sequence_number.is_none()
                 && !message.is_retry
-                && services.identity.may_lack_import(
-                    agent,
-                    message.sender_fence,
-                    message.expires_at,
-                )
+                && may_lack_fact(services, agent, message, message.expires_at)
                 && may_come_from_backup(services.store(), agent, message.position);
             let reason = (row.and_then(|(_, reason)| reason))
                 .or(may_have_lost_failure.then_some(FailureReason::SenderRestored))?;
@@ -264,7 +260,18 @@ pub(super) fn may_have_lowered_expiry(
     let marker_expiry = message.change_marker_expiry;
     is_expiry_unverified(services, key, message)
         && (get_imported_expiry(services, agent, &Fact::ChangedExpiries) >= Some(marker_expiry)
-            || services.identity.may_lack_import(agent, message.sender_fence, marker_expiry))
+            || may_lack_fact(services, agent, message, marker_expiry))
+}
+
+/// Whether the imports may lack a fact with `expires_at` that a state reported since the creation of `message`.
+fn may_lack_fact(
+    services: &Services,
+    agent: AgentId,
+    message: &PendingMessage,
+    expires_at: Timestamp,
+) -> bool {
+    let marker = build_marker(services, agent, expires_at, [0; _]);
+    services.identity.may_lack_import(services.context, agent, message.sender_fence, None, marker)
 }
 
 /// Whether neither this state nor a lost one has found that hubs accept the expiry of `message`.
@@ -281,7 +288,7 @@ fn is_expiry_unverified(
 /// Whether a state that a restore erased may have transmitted a task request with this key.
 pub fn may_have_opened_task(services: &Services, (agent, id): OutboxKey) -> bool {
     let digest = compute_digest(services, agent, &Fact::OpenedTask(id));
-    let build_claim = || LoggedClaim { expires_at: services.steady_time(), digest };
+    let build_claim = || build_marker(services, agent, services.steady_time(), digest);
     let earliest_expiry = services.steady_time() - services.context.config.settings.max_clock_skew;
     services.identity.awaits_import(agent)
         || get_imported_expiry(services, agent, &Fact::UnloggedTasks) >= Some(earliest_expiry)
@@ -290,20 +297,20 @@ pub fn may_have_opened_task(services: &Services, (agent, id): OutboxKey) -> bool
 
 /// Returns up to `limit` of the claims that `agent` has reported, from the key after `after`.
 pub fn read_logged_facts(
-    store: &Store,
+    services: &Services,
     agent: AgentId,
     after: Option<FactKey>,
     limit: usize,
 ) -> Vec<(FactKey, LoggedClaim)> {
     use std::ops::Bound::{Excluded, Included};
     let start = after.map_or(Included((agent, Timestamp(0), MessageId::MIN)), Excluded);
-    let rows = store.scan(
+    let rows = services.store().scan(
         &LOGGED_FACTS,
         (start, Included((agent, Timestamp(u64::MAX), MessageId::MAX))),
         limit,
     );
     rows.into_iter()
-        .map(|(key, (digest, _))| (key, LoggedClaim { expires_at: key.1, digest }))
+        .map(|(key, (digest, _))| (key, build_marker(services, agent, key.1, digest)))
         .collect()
 }
 
@@ -330,7 +337,19 @@ fn report_fact(
     (agent, expires_at, _): FactKey,
     digest: [u8; 16],
 ) -> StateVersion {
-    services.identity.report_claim(services.context, agent, LoggedClaim { expires_at, digest })
+    let marker = build_marker(services, agent, expires_at, digest);
+    services.identity.report_claim(services.context, agent, marker)
+}
+
+fn build_marker(
+    services: &Services,
+    agent: AgentId,
+    expires_at: Timestamp,
+    digest: [u8; 16],
+) -> LoggedClaim {
+    let position =
+        services.identity.get_agent(agent).map(|agent| ClaimPosition::for_outbox(agent.name()));
+    LoggedClaim { expires_at, digest, position }
 }
 
 fn get_imported_expiry(services: &Services, agent: AgentId, fact: &Fact) -> Option<Timestamp> {

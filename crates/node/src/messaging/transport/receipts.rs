@@ -50,8 +50,12 @@ pub struct Receipt {
 }
 
 impl Receipt {
-    fn build_claim(&self, services: &Services) -> LoggedClaim {
-        services.build_claim(self.agent, self.peer, self.message_id, self.message_expires_at)
+    pub fn build_claim(&self, services: &Services) -> LoggedClaim {
+        let claim =
+            services.build_claim(self.agent, self.peer, self.message_id, self.message_expires_at);
+        let position =
+            services.compute_claim_position(self.agent, self.peer, self.send, self.is_in_order);
+        LoggedClaim { position, ..claim }
     }
 
     /// The node may have decided the outcome before it imported the claims that a restore erased.
@@ -216,10 +220,10 @@ pub fn transmit_receipts(services: &mut Services, transmitter: &mut Transmitter)
             continue;
         };
         if receipt.needs_logged_claim {
-            for marker in list_outcome_markers(services, &receipt) {
+            let claim = receipt.build_claim(services);
+            for marker in list_outcome_markers(services, &receipt, claim) {
                 services.identity.report_claim(services.context, agent, marker);
             }
-            let claim = receipt.build_claim(services);
             let version = services.identity.report_claim(services.context, agent, claim);
             services.receipts.await_confirmation(version, receipt);
             continue;

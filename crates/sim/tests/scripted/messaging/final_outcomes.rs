@@ -215,6 +215,27 @@ fn claim_whose_confirmation_was_in_transit_survives_a_restore() {
 
 #[test]
 #[should_panic(expected = "bug 19.3: a message that nobody canceled fails")]
+fn recovery_with_dropped_cancellations_fails_no_uncanceled_message() {
+    let (mut simulation, alice, message, backup) = start_with_untransmitted_message();
+    let carol = simulation.create_agent(1, "carol");
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    let other = call_send(&mut simulation, &alice, SendRequest::new(carol.address, "")).unwrap();
+    overflow_session_log(&mut simulation, ALICE_NODE);
+    cancel_message(&mut simulation, &alice, &other);
+    simulation.run_for(SETTLE_TIME);
+    simulation.clear_frame_filter();
+
+    restore_node(&mut simulation, &alice, &backup.with_restore_mark());
+    simulation.run_for(Duration::from_secs(30));
+
+    let failure = get_message_info(&mut simulation, &alice, &message).outcome.failure;
+    assert!(
+        failure.is_none_or(|failure| failure.reason != FailureReason::SenderRestored),
+        "bug 19.3: a message that nobody canceled fails"
+    );
+}
+
+#[test]
 fn recovery_with_an_incomplete_session_log_fails_no_uncanceled_message() {
     let (mut simulation, alice, message, backup) = start_with_untransmitted_message();
     let carol = simulation.create_agent(1, "carol");

@@ -114,7 +114,6 @@ fn keyed_tasks_take_a_bounded_share_of_the_session_log() {
 }
 
 #[test]
-#[should_panic(expected = "bug 14.3: markers of failures fail unclaimed mail")]
 fn markers_of_failures_displace_no_claims() {
     let dead_letter_count = count_dead_letters_after(100, |simulation, _, bob| {
         let address = zoweave_client::types::Address::new(AgentId::MAX, "hub0");

@@ -2,6 +2,7 @@
 
 use zoweave_client::types::{AgentState, MoveAgentsRequest, MoveRequest};
 use zoweave_node::command::IdentityCommand;
+use zoweave_protocol::session_log::{LoggedClaim, LoggedDelivery};
 use zoweave_protocol::wire::SessionFrame;
 use zoweave_protocol::wire::session::Verdict;
 use zoweave_sim::{Backup, ConsumerMode, StopKind};
@@ -85,7 +86,11 @@ fn primary_cannot_present_a_claim_as_a_delivery() {
         if let Frame::Session(SessionFrame::LoginReplies(replies)) = frame
             && let Verdict::ImportEntry(Some(entry)) = &mut replies[0].verdict
         {
-            entry.deliveries = entry.claims.clone();
+            let copy_claim = |claim: &LoggedClaim| LoggedDelivery {
+                expires_at: claim.expires_at,
+                mac: claim.digest,
+            };
+            entry.deliveries = entry.claims.iter().map(copy_claim).collect();
             count.set(entry.deliveries.len());
         }
         FrameAction::Deliver

@@ -2,7 +2,7 @@
 
 use zoweave_client::types::{AgentState, MessageState, Settlement, UpdateTaskRequest};
 use zoweave_protocol::TaskState;
-use zoweave_protocol::session_log::{LoggedClaim, MAX_CLAIM_COUNT};
+use zoweave_protocol::session_log::{ClaimPosition, LoggedClaim, MAX_CLAIM_COUNT};
 use zoweave_protocol::wire::SessionFrame;
 use zoweave_sim::{Backup, ConsumerMode, StopKind};
 
@@ -52,7 +52,7 @@ fn restart_after_downtime(simulation: &mut Simulation, offset_ms: i64) {
     simulation.run_for(10 * SECOND);
 }
 
-/// Makes the next claims of `node` overflow its session log entry, so that they become its horizon.
+/// Makes the next claims of `node` overflow its session log entry, so that a watermark replaces them.
 pub(super) fn overflow_session_log(simulation: &mut Simulation, node: Host) {
     simulation.set_frame_filter(move |sender, _, frame| {
         if let Frame::Session(SessionFrame::Report { reports, .. }) = frame
@@ -196,9 +196,13 @@ fn retry_with_a_key_that_expired_during_downtime_is_not_reported_as_delivered() 
 
 /// Returns the failure of a message with `ttl` that waited during the restore of a busy recipient.
 fn send_during_restore_with_horizon(ttl: Duration) -> Option<Failure> {
+    send_during_restore(ttl, overflow_session_log)
+}
+
+fn send_during_restore(ttl: Duration, set_filter: fn(&mut Simulation, Host)) -> Option<Failure> {
     let (mut simulation, alice, bob) = start_pair();
     let backup = simulation.take_backup(BOB_NODE);
-    overflow_session_log(&mut simulation, BOB_NODE);
+    set_filter(&mut simulation, BOB_NODE);
     assert_eq!(send_until_final(&mut simulation, &alice, build_request(&bob, "earlier")), None);
     simulation.clear_frame_filter();
     simulation.stop_host(BOB_NODE, StopKind::Graceful);
@@ -219,10 +223,53 @@ fn horizon_of_an_agent_that_never_rotated_fails_no_mail_that_expires_later() {
 }
 
 #[test]
-#[should_panic(expected = "bug 2.7: unclaimed mail that expires before the horizon fails")]
 fn horizon_fails_no_unclaimed_mail_that_expires_earlier() {
     let failure = send_during_restore_with_horizon(TTL / 2);
     assert_eq!(failure, None, "bug 2.7: unclaimed mail that expires before the horizon fails");
+}
+
+#[test]
+#[should_panic(expected = "bug 2.7: a dropped watermark fails unclaimed mail")]
+fn entry_with_too_many_streams_fails_no_unclaimed_mail() {
+    let failure = send_during_restore(TTL / 2, |simulation, node| {
+        simulation.set_frame_filter(move |sender, _, frame| {
+            if let Frame::Session(SessionFrame::Report { reports, .. }) = frame
+                && let [claim @ LoggedClaim { position: Some(position), .. }] =
+                    reports[0].entry.claims[..]
+                && sender == node
+            {
+                let streams = (0..=2 * MAX_CLAIM_COUNT as u64).map(u64::to_be_bytes);
+                let positions = streams.map(|stream| Some(ClaimPosition { stream, ..position }));
+                reports[0]
+                    .entry
+                    .claims
+                    .extend(positions.map(|position| LoggedClaim { position, ..claim }));
+            }
+            FrameAction::Deliver
+        })
+    });
+    assert_eq!(failure, None, "bug 2.7: a dropped watermark fails unclaimed mail");
+}
+
+#[test]
+fn watermark_covers_a_shorter_lived_repetition_without_retry() {
+    let (mut simulation, alice, bob) = start_pair();
+    let backups = [ALICE_NODE, BOB_NODE].map(|node| simulation.take_backup(node));
+    overflow_session_log(&mut simulation, BOB_NODE);
+    assert_eq!(send_until_final(&mut simulation, &alice, build_request(&bob, "once")), None);
+    simulation.clear_frame_filter();
+    simulation.stop_host(BOB_NODE, StopKind::Graceful);
+    restore_node(&mut simulation, &alice, &backups[0]);
+    let request =
+        SendRequest { ttl_ms: Some(TTL.as_millis() as u64 / 2), ..build_request(&bob, "once") };
+    let repetition = call_send(&mut simulation, &alice, request).unwrap();
+    simulation.run_for(SETTLE_TIME);
+
+    restore_node(&mut simulation, &bob, &backups[1]);
+    simulation.run_for(3 * SECOND);
+
+    assert!(get_message_info(&mut simulation, &alice, &repetition).outcome.is_final());
+    assert_eq!(list_handled_payloads(&simulation, 1), ["once"]);
 }
 
 #[test]
