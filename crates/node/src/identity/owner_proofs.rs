@@ -255,3 +255,16 @@ impl Identity {
         store.get(&ROTATION_BOUNDS, &self.keys[id].registration().owner_tag)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn restored_log_of_format_3_has_not_recovered() {
+        let mut store = Store::in_memory();
+        store.put(&Table::<AgentId, ()>::new(table_ids::RESTORED_LOGS), &AgentId::MIN, &());
+        RESTORED_LOG_MIGRATION.run_to_completion(&mut store);
+        assert_eq!(store.get(&RESTORED_LOGS, &AgentId::MIN), Some(false));
+    }
+}

@@ -1,6 +1,7 @@
 //! Opens the directories that `scripts/create-store-fixture` archived for each store format.
 
 mod archives;
+mod coverage;
 mod history;
 
 use std::io::{BufRead, BufReader};
