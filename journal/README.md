@@ -149,6 +149,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [simulator-exemptions](simulator-exemptions.md) | What the simulator's checker excuses, and how often |
 | [lab-and-audit-exemptions](lab-and-audit-exemptions.md) | What the lab and the audit excuse |
 | [concurrent-ci](concurrent-ci.md) | Running the test stages concurrently |
+| [scheduled-upgrade](scheduled-upgrade.md) | Switching releases at an agreed time, without waiting for late operators |
 | [store-fixtures](store-fixtures.md) | Fixtures that test an upgrade, and not a restore |
 | [two-checkers](two-checkers.md) | Why the simulator and the lab keep their own checkers |
 | [lab](lab.md) | Checking the promises on real processes |

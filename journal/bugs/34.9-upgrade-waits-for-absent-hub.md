@@ -22,14 +22,14 @@ None exists while the releases refuse each other. In history A, five hubs are up
 sign a rotation with the sixth after T, while the other two are cut off, and are rolled back to T before the upgrade. The five
 upgraded hubs have equal disks and no current peer in both, and in B only the absent hub has the rotation.
 
-A release that also speaks wire version 2 could catch up from the hubs that still run 0.2. There was no time to attempt that. Step 1 of
-the runbook now states the requirement for both releases.
+A [scheduled upgrade](../scheduled-upgrade.md) from 0.3 tells the two apart, since its process has supervised the old one, and so does not wait.
+It does not rely on the status of 0.1 or 0.2, which lack the checks for a restored group.
 
 ## Tests
 
 Expected to fail: `test_upgrade_from_0_2_completes_while_one_of_six_hubs_is_down` in `tests/regressions/test_runbook_faults.py`.
-It needs a build of the earlier release.
+It needs a build of the earlier release. `tests/regressions/test_scheduled_upgrade.py` covers 0.3.
 
 ## Remaining
 
-After the upgrade from 0.2, no agent of a group attaches until all its members have run the new release.
+After an upgrade from 0.1 or 0.2, or an unscheduled one from 0.3, no agent of a group attaches until all its members have run the new release.

@@ -59,7 +59,7 @@ impl AdminClient {
         }
     }
 
-    async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+    pub(crate) async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         match self.0.get(path).await {
             Err(Error::Connect { url, cause }) => {
                 anyhow::bail!(

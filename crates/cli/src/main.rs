@@ -19,7 +19,7 @@ fn main() -> ExitCode {
     zoweave_runtime::random::build_tls_provider()
         .install_default()
         .expect("this is the first use of TLS");
-    let result = Cli::parse_arguments().run();
+    let result = Cli::parse_arguments().and_then(Cli::run);
     let is_stderr_writable = zoweave_runtime::logging::flush_log();
     result.unwrap_or_else(|error| {
         if is_stderr_writable && !error.is::<StdoutClosed>() {

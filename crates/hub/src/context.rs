@@ -21,7 +21,7 @@ use crate::primaries::Primaries;
 use crate::relay::Quotas;
 use crate::sessions::SessionLimits;
 use crate::status::Measurements;
-use crate::{Event, Reply};
+use crate::{Event, Predecessor, Reply};
 
 /// What a hub's state machine is started with. None of it comes from the data directory.
 #[derive(Debug, Clone)]
@@ -57,6 +57,8 @@ pub struct HubConfig {
     pub directory_created_at: Option<Duration>,
     /// What the process announces. Only simulations of other releases change it.
     pub capabilities: Capabilities,
+    /// Set if this process has just stopped the previous release on the same store.
+    pub predecessor: Option<Predecessor>,
 }
 
 impl HubConfig {
@@ -87,6 +89,7 @@ impl HubConfig {
             health_check_interval: HEALTH_CHECK_INTERVAL,
             directory_created_at: None,
             capabilities: Capabilities::SUPPORTED,
+            predecessor: None,
         }
     }
 }

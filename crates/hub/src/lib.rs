@@ -20,6 +20,7 @@ mod links;
 mod lookup;
 mod machine;
 mod migrations;
+mod predecessor;
 mod primaries;
 mod registers;
 pub mod relay;
@@ -35,6 +36,7 @@ pub use command::{Command, Reply};
 pub use context::HubConfig;
 pub use machine::Hub;
 pub use migrations::MIGRATIONS;
+pub use predecessor::Predecessor;
 pub use sessions::SessionLimits;
 pub use store_owner::read_store_owner;
 pub use views::{

@@ -3,6 +3,7 @@
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::NonZeroU16;
 use std::path::PathBuf;
+use std::pin::pin;
 
 use anyhow::{Context, Result};
 use zoweave_hub::health::Severity;
@@ -17,6 +18,7 @@ use super::hub_alerts::print_alerts;
 use super::invitation;
 use super::recovery_progress::wait_for_hub;
 use super::server::RunArguments;
+use super::upgrade::{HubObserver, run_previous_release};
 use crate::admin_client::AdminClient;
 use crate::output::{Output, format_rows, format_table};
 
@@ -107,11 +109,7 @@ impl HubCommand {
                 )
             }
             Self::Restore(arguments) => restore_hub(arguments, output).await,
-            Self::Run(arguments) => {
-                let directory = HubDirectory::load(&arguments.directory)?;
-                let stop_signal = arguments.set_up_process(&directory.common)?;
-                Ok(run_hub(directory, stop_signal).await?)
-            }
+            Self::Run(arguments) => run_server(arguments).await,
             Self::Status { directory, wait } => {
                 print_status(&HubDirectory::load(&directory)?, wait, output).await
             }
@@ -134,6 +132,17 @@ impl HubCommand {
             }
         }
     }
+}
+
+async fn run_server(arguments: RunArguments) -> Result<()> {
+    let directory = HubDirectory::load(&arguments.directory)?;
+    let mut stop_signal = pin!(arguments.set_up_process(&directory.common)?);
+    let (path, data_path) = (&arguments.directory, &directory.common.data_directory);
+    let mut observer = HubObserver::new(AdminClient::new(&directory)?);
+    if run_previous_release(path, data_path, Some(&mut observer), stop_signal.as_mut()).await? {
+        run_hub(directory, observer.predecessor, stop_signal).await?;
+    }
+    Ok(())
 }
 
 fn create_hub(arguments: InitArguments, output: Output) -> Result<()> {

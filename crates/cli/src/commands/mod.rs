@@ -32,6 +32,7 @@ mod server;
 mod task;
 mod token;
 mod up;
+mod upgrade;
 mod verify;
 mod wait_reason;
 
@@ -89,6 +90,9 @@ enum Command {
     /// Verify the backups of hubs and nodes
     #[command(subcommand)]
     Backup(backup::BackupCommand),
+    /// Switch a hub or node from the previous release at an agreed time
+    #[command(subcommand)]
+    Upgrade(upgrade::UpgradeCommand),
     /// Export and verify key logs
     #[command(subcommand)]
     Log(key_files::LogCommand),
@@ -104,9 +108,11 @@ enum Command {
 
 impl Cli {
     /// Parses the process's arguments. Exits with code 2 if they are invalid.
-    pub fn parse_arguments() -> Self {
+    /// Does not return if the previous release must run the command.
+    pub fn parse_arguments() -> Result<Self> {
         let matches = require_local_paths(Self::command()).get_matches();
-        Self::from_arg_matches(&matches).unwrap_or_else(|error| error.exit())
+        upgrade::forward_to_previous_release(&matches)?;
+        Ok(Self::from_arg_matches(&matches).unwrap_or_else(|error| error.exit()))
     }
 
     pub fn run(self) -> Result<ExitCode> {
@@ -144,6 +150,7 @@ impl Command {
             Self::Hub(command) => command.run(output).await?,
             Self::Doctor(command) => return command.run(output).await,
             Self::Backup(command) => command.run(output)?,
+            Self::Upgrade(command) => command.run(output).await?,
             Self::Log(command) => return command.run(output).await,
             Self::Evidence(command) => return command.run(output).await,
             Self::Federation(command) => command.run(output).await?,

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::pin::pin;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
@@ -14,6 +15,7 @@ use super::backup::{BackupArguments, Owner, RestoreArguments};
 use super::recovery_progress::wait_for_node;
 use super::replica::{format_replicas, read_status};
 use super::server::RunArguments;
+use super::upgrade::run_previous_release;
 use crate::output::{Output, format_table};
 
 #[derive(Debug, clap::Subcommand)]
@@ -72,11 +74,7 @@ impl NodeCommand {
                 )
             }
             Self::Restore(arguments) => restore_node(arguments, output).await,
-            Self::Run(arguments) => {
-                let directory = NodeDirectory::load(&arguments.directory)?;
-                let stop_signal = arguments.set_up_process(&directory.common)?;
-                Ok(run_node(directory, stop_signal).await?)
-            }
+            Self::Run(arguments) => run_server(arguments).await,
             Self::ExportSecret(arguments) => arguments.run(output).await,
             Self::Replica(command) => command.run(output).await,
             Self::Token(arguments) => arguments.run(output).await,
@@ -85,6 +83,16 @@ impl NodeCommand {
             }
         }
     }
+}
+
+async fn run_server(arguments: RunArguments) -> Result<()> {
+    let directory = NodeDirectory::load(&arguments.directory)?;
+    let mut stop_signal = pin!(arguments.set_up_process(&directory.common)?);
+    let (path, data_path) = (&arguments.directory, &directory.common.data_directory);
+    if run_previous_release(path, data_path, None, stop_signal.as_mut()).await? {
+        run_node(directory, stop_signal).await?;
+    }
+    Ok(())
 }
 
 fn create_node(arguments: InitArguments, output: Output) -> Result<()> {

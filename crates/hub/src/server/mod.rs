@@ -22,14 +22,15 @@ pub use self::directory::{HubDirectory, NewHub};
 pub use self::invitations::InvitationRecord;
 pub use self::queries::InvitationInfo;
 use crate::migrations::MIGRATIONS;
-use crate::{Command, Hub, Reply};
+use crate::{Command, Hub, HubConfig, Predecessor, Reply};
 
 /// Runs the hub until `stop_signal` completes or its store fails.
 pub async fn run_hub(
     directory: HubDirectory,
+    predecessor: Option<Predecessor>,
     stop_signal: impl Future<Output = ()>,
 ) -> Result<(), ServerError> {
-    let config = directory.load_hub_config()?;
+    let config = HubConfig { predecessor, ..directory.load_hub_config()? };
     directory.read_admin_token()?;
     let (hub_id, federation) = (config.key.public_key().into(), config.federation.clone());
     let source = format!("hub {}", federation.format_hub_name(hub_id));

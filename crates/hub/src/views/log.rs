@@ -70,6 +70,9 @@ pub(super) struct SessionLog {
     header: Header,
     /// Whether this process has installed a view.
     is_trusted: bool,
+    /// Whether this process has taken the log over from the running backup of an earlier release.
+    /// That has every confirmed report, like the `sole_holder`.
+    pub is_live_backup: bool,
     /// The latest view that this process has installed as its primary.
     written_tag: Option<u64>,
     /// The batches that led to the position. There are none while the log is dirty.
@@ -107,6 +110,7 @@ impl SessionLog {
             quota_bytes,
             header,
             is_trusted: mutation::is_removed(Rule::StartClearsTrust),
+            is_live_backup: false,
             written_tag: None,
             recent: RecentBatches::new(header.state.position),
             heads: HeadIndex::new(),
@@ -142,6 +146,7 @@ impl SessionLog {
             (true, _) if self.written_tag == Some(self.position().tag) => Trust::Writer,
             (true, _) => Trust::Trusted,
             (false, true) => Trust::Restored,
+            (false, false) if self.has_sole_holder() => Trust::Inherited,
             (false, false) => Trust::Untrusted,
         }
     }
@@ -152,7 +157,8 @@ impl SessionLog {
 
     /// Takes the result of a check of the disk of `hub`, which is this one.
     pub fn record_disk_check(&mut self, store: &mut Store, hub: HubId, is_restored: bool) {
-        if self.header.sole_holder.is_some_and(|holder| holder != hub || is_restored) {
+        let is_holder = self.header.sole_holder == Some(hub) || self.is_live_backup;
+        if self.has_sole_holder() && (!is_holder || is_restored) {
             self.header.sole_holder = None;
             self.set_state(store, LogState { position: Position::default(), is_dirty: true });
         }

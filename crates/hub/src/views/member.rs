@@ -127,7 +127,13 @@ impl Member {
             reported_view: None,
             follows_other_primary: false,
         };
-        member.start_catch_up(context);
+        let home = member.group.home;
+        if context.is_predecessor_backup(home, member.log.position().tag) {
+            member.log.is_live_backup = true;
+        }
+        if !context.is_predecessor_current(home) {
+            member.start_catch_up(context);
+        }
         member
     }
 

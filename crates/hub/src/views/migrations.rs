@@ -1,7 +1,7 @@
 //! Converts the session logs of store formats 2 and 3, which only a view's primary and backup stored.
 //!
 //! The primary's has every confirmed report unless its disk was restored, so it becomes the only log with
-//! a position. The first view needs the positions of all members, and so starts with that log.
+//! a position. A backup that was running keeps its own too. The first view starts with either.
 
 use zoweave_protocol::session_log::LoggedClaim;
 use zoweave_protocol::wire::feed::{LogState, Position};
@@ -116,3 +116,21 @@ pub const DELETE_REMOVED_ENTRIES: Migration = Migration {
         })
     },
 };
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn removed_entry_of_format_3_is_deleted_with_its_charge() {
+        let (mut store, key) = (Store::in_memory(), (HubId::MIN, AgentId::MIN));
+        let account = Account::root()
+            .child(AccountKind("former logs"), &())
+            .child(AccountKind("group"), &HubId::MIN);
+        store.charge_account(&account, Quotas::GROUP_ROW_BYTES);
+        store.put(&OLD_REMOVED_ENTRIES, &key, &(1, SessionEntry::default()));
+        DELETE_REMOVED_ENTRIES.run_to_completion(&mut store);
+        assert!(!store.contains(&OLD_REMOVED_ENTRIES, &key));
+        assert_eq!(store.get_usage(&account).byte_count, 0);
+    }
+}

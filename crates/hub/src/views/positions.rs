@@ -7,11 +7,11 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use zoweave_protocol::HubId;
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::wire::feed::{LogState, Position};
 use zoweave_protocol::wire::view::Trust;
+use zoweave_protocol::{HubId, View};
 
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Answer {
@@ -32,6 +32,8 @@ pub(super) struct Survey<'a> {
     pub absent_members: &'a [HubId],
     /// A lower position shows that a majority was rolled back, or is from before that.
     pub min_tag: u64,
+    /// The highest view that a majority of the voters knows.
+    pub last_view: Option<View>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -57,7 +59,8 @@ fn count_read_quorum(member_count: usize) -> usize {
 impl Survey<'_> {
     /// Returns `None` while further answers are needed.
     pub fn select_origin(&self) -> Option<LogOrigin> {
-        let has_positions = is_read_quorum(self.members.len(), self.list_trusts(self.members))
+        let has_positions = (is_read_quorum(self.members.len(), self.list_trusts(self.members))
+            || self.has_inherited_log())
             && self.former_members.is_none_or(|members| self.has_read_former_group(members));
         has_positions.then_some(())?;
         // Among equal positions, a clean and near log is the cheapest to read.
@@ -89,6 +92,17 @@ impl Survey<'_> {
         let own = self.answers[&self.proposer].state.position;
         let sources = ranking.iter().rev().filter(|(_, answer)| answer.state.position > own);
         Some(LogOrigin::Sources(sources.map(|(hub, answer)| (*hub, answer.state)).collect()))
+    }
+
+    /// Before 0.4 a report was confirmed by the view's two hubs, so either's complete log has them all.
+    fn has_inherited_log(&self) -> bool {
+        self.last_view.is_some_and(|view| {
+            let mut answers =
+                [view.primary, view.backup].into_iter().filter_map(|hub| self.answers.get(&hub));
+            answers.any(|answer| {
+                answer.trust == Trust::Inherited && answer.state.position.tag == view.number
+            })
+        })
     }
 
     fn list_groups(&self) -> impl Iterator<Item = &[HubId]> {
@@ -155,14 +169,21 @@ mod tests {
 
     /// Each word of `answers` is a member's trust and position, as in `T5.7`, or `?` while it may answer,
     /// or `-` if it is absent. Member 0 proposes. With `is_changed`, the last has replaced the one before.
+    /// The last view is number 5, of members 1 and 2.
     fn select_origin(answers: &str, is_changed: bool) -> String {
         let words = Vec::from_iter(answers.split(' '));
         let hubs = Vec::from_iter((0..words.len()).map(build_hub));
         let parse_answer = |word: &str| {
             let (tag, index) = word[1..].split_once('.')?;
             let position = Position { tag: tag.parse().unwrap(), index: index.parse().unwrap() };
-            let trusts = [Trust::Restored, Trust::Untrusted, Trust::Trusted, Trust::Writer];
-            let (trust, round_trip) = (trusts["RUTW".find(&word[..1]).unwrap()], Duration::ZERO);
+            let trusts = [
+                Trust::Restored,
+                Trust::Untrusted,
+                Trust::Inherited,
+                Trust::Trusted,
+                Trust::Writer,
+            ];
+            let (trust, round_trip) = (trusts["RUITW".find(&word[..1]).unwrap()], Duration::ZERO);
             Some(Answer { state: LogState { position, is_dirty: false }, trust, round_trip })
         };
         let members = hubs.iter().copied().zip(&words);
@@ -180,6 +201,12 @@ mod tests {
             former_members: is_changed.then_some(&hubs[..hubs.len() - 1]),
             absent_members: &absent_members,
             min_tag: 3,
+            last_view: Some(View {
+                number: 5,
+                primary: hubs[1],
+                backup: hubs[2],
+                group_version: 1,
+            }),
         };
         match survey.select_origin() {
             None => "wait".to_owned(),
@@ -209,6 +236,10 @@ mod tests {
             ("four restored", "R4.1 R4.1 R4.1 R4.1 T5.7 T5.7", "empty"),
             ("four restored beside the writer", "R4.1 R4.1 R4.1 R4.1 T5.7 W5.7", "[4]"),
             ("below the least tag", "U2.7 U2.7 U2.7 U2.7 U2.7 U2.7", "empty"),
+            ("inherited from the primary", "U0.0 I5.0 U0.0 U0.0 - -", "[1]"),
+            ("inherited from the backup", "U0.0 - I5.0 U0.0 U0.0 -", "[2]"),
+            ("inherited from an earlier view", "U0.0 I4.0 U0.0 U0.0 U0.0 -", "wait"),
+            ("inherited by another member", "U0.0 - U0.0 I5.0 U0.0 U0.0", "wait"),
             ("two members, one trusted", "R4.1 T5.7", "[1]"),
             ("two members, both restored", "R4.1 R4.1", "empty"),
         ];

@@ -17,7 +17,7 @@ use rand::RngExt;
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::wire::feed::{LogState, Position};
-use zoweave_protocol::wire::view::{ViewReply, ViewRequest, VoterStatus};
+use zoweave_protocol::wire::view::{Trust, ViewReply, ViewRequest, VoterStatus};
 use zoweave_protocol::{HubId, Instant, View};
 
 use super::failure_detector::{BUSY_FACTOR, SUSPICION_TIMEOUTS, get_round_trip};
@@ -301,7 +301,9 @@ impl Member {
     /// Whether step 2 can succeed. Otherwise the promises would only stop the members' installs.
     fn has_trusted_voters(&self, proposal: &Proposal) -> bool {
         let trusts = proposal.statuses.values().map(|status| status.trust);
-        is_read_quorum(self.group.members().count(), trusts.chain([self.log.get_trust()]))
+        let trusts = trusts.chain([self.log.get_trust()]);
+        trusts.clone().any(|trust| trust == Trust::Inherited)
+            || is_read_quorum(self.group.members().count(), trusts)
     }
 
     /// Returns whether step 1 is complete, and then keeps only the positions that count.
@@ -352,6 +354,7 @@ impl Member {
             members: &members,
             former_members: former_members.as_deref(),
             absent_members: &absent_members,
+            last_view: proposal.last_view,
             min_tag: installed_number.max(self.losses.min_trusted_number),
         };
         let origin = survey.select_origin();

@@ -37,12 +37,18 @@ pub(super) struct Member {
 
 impl Member {
     pub fn start(context: &mut Context, group: Group) -> Self {
+        let is_cosigner = group.cosigners.contains(&context.hub_id);
+        // A home hub must catch up in any case, since another member may have been the primary.
+        let state = match is_cosigner && context.is_predecessor_current(group.home) {
+            true => MemberState::Transitioning,
+            false => MemberState::Recovering,
+        };
         let mut member = Self {
-            cosigner: group.cosigners.contains(&context.hub_id).then(Cosigner::default),
+            cosigner: is_cosigner.then(Cosigner::default),
             proposer: (group.home == context.hub_id).then(|| Proposer::new(context, group.home)),
             replica: Replica::load(context, group),
             frames: FrameQueue::default(),
-            catch_up: CatchUp::new(context),
+            catch_up: CatchUp::new(context, state),
             downloads: Downloads::default(),
             pulls_resume_at: None,
             due_at: Instant::default(),

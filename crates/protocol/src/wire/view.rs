@@ -167,6 +167,8 @@ pub enum Trust {
     Restored,
     /// The process has installed no view, so its disk may have been rolled back.
     Untrusted,
+    /// Its log is from a release before 0.4, and has every confirmed report of the view with its tag.
+    Inherited,
     /// It has every batch that it has ever acknowledged.
     Trusted,
     /// The process has also written every batch with the tag of its position.

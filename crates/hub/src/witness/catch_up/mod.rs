@@ -69,10 +69,10 @@ pub(super) struct CatchUp {
 }
 
 impl CatchUp {
-    pub fn new(context: &mut Context) -> Self {
+    pub fn new(context: &mut Context, state: MemberState) -> Self {
         Self {
             member: context.hub_id,
-            merged: [(context.hub_id, MemberState::Recovering)].into(),
+            merged: [(context.hub_id, state)].into(),
             pulls: BTreeMap::new(),
             pull_count: 0,
             claims: Claims::new(),

@@ -1,5 +1,6 @@
 //! Copies a store while its process runs.
 
+use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::sync_channel;
@@ -11,8 +12,10 @@ use super::log::LogFile;
 use super::merge::MergedCursor;
 use super::recovery::RecoveredLog;
 use super::run::{NewRun, RunWriter, Value};
+use super::segment::Segment;
 use super::tree::Tree;
 use super::tree_reader::TreeReader;
+use crate::files;
 use crate::store::{Direction, KeyRange, RestoreMark, Store, StoreError};
 
 /// A running process can delete a segment or reuse a log file while they are being opened. That
@@ -48,6 +51,30 @@ pub fn copy_store(source: &Path, target: &Path, kind: CopySource) -> Result<(), 
         copy.replace_runs(0..0, run);
     }
     target.complete_creation(copy, format_version)
+}
+
+/// Replaces `target` with a snapshot of the closed store in `source`, on the same file system.
+/// Segments are immutable and become hard links, so the time hardly depends on the store's size.
+pub fn link_store(source: &Path, target: &Path) -> Result<(), StoreError> {
+    let (_lock, staging) = (super::lock_store(source)?, target.with_added_extension("incomplete"));
+    for path in [&staging, target] {
+        if path.try_exists()? {
+            fs::remove_dir_all(path)?;
+        }
+    }
+    files::create_private_directory(&staging)?;
+    for entry in fs::read_dir(source)? {
+        let entry = entry?;
+        let path = staging.join(entry.file_name());
+        if Segment::parse_name(&entry.file_name().to_string_lossy()).is_some() {
+            fs::hard_link(entry.path(), &path).map_err(files::add_context("link", &path))?;
+        } else if entry.file_type()?.is_file() {
+            fs::copy(entry.path(), &path)?;
+            fs::File::open(&path)?.sync_all()?;
+        }
+    }
+    fs::File::open(&staging)?.sync_all()?;
+    Ok(files::rename_durably(&staging, target)?)
 }
 
 /// Durably sets every [`RestoreMark`] of the store in `path`, and keeps its format version.

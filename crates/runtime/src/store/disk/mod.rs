@@ -37,7 +37,7 @@ use std::fs::{File, TryLockError};
 use std::io::ErrorKind;
 use std::path::Path;
 
-pub use self::backup::{CopySource, copy_store, mark_store_restored, verify_store};
+pub use self::backup::{CopySource, copy_store, link_store, mark_store_restored, verify_store};
 pub use self::directory::{DataDirectory, FORMAT_VERSION};
 use self::file_system::LocalDirectory;
 pub use self::file_system::{FileSystem, OpenMode, StoreFile};

@@ -1,0 +1,96 @@
+//! The files of a scheduled upgrade, in the subdirectory `upgrade` of a hub's or node's directory.
+
+use std::fs::{File, TryLockError};
+use std::io::ErrorKind;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result};
+use clap::ArgMatches;
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use zoweave_runtime::files;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Schedule {
+    /// `None` while the upgrade is postponed.
+    pub switch_time: Option<Timestamp>,
+}
+
+pub struct UpgradeDirectory(PathBuf);
+
+impl UpgradeDirectory {
+    pub fn new(server_directory: &Path) -> Self {
+        Self(server_directory.join("upgrade"))
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    /// A copy, since a package replaces the original. It stays after the switch, for going back.
+    pub fn previous_binary_path(&self) -> PathBuf {
+        self.0.join("zoweave")
+    }
+
+    fn schedule_path(&self) -> PathBuf {
+        self.0.join("schedule.json")
+    }
+
+    pub fn read_schedule(&self) -> Result<Option<Schedule>> {
+        let path = self.schedule_path();
+        match files::read_text(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            text => serde_json::from_str(&text?).map(Some).with_context(|| {
+                format!("{} is invalid; run `zoweave upgrade schedule` again", path.display())
+            }),
+        }
+    }
+
+    pub fn write_schedule(&self, schedule: Schedule) -> Result<()> {
+        Ok(files::replace_file(&self.schedule_path(), &serde_json::to_vec(&schedule)?)?)
+    }
+
+    /// From then on every start runs this release, whatever the clock says.
+    pub fn remove_schedule(&self) -> Result<()> {
+        let path = self.schedule_path();
+        std::fs::remove_file(&path).map_err(files::add_context("remove", &path))?;
+        Ok(files::sync_parent_directory(&path)?)
+    }
+
+    /// The process that will switch holds this shared lock until it has.
+    pub fn lock_as_supervisor(&self) -> Result<File> {
+        let directory = File::open(&self.0)?;
+        directory.lock_shared()?;
+        Ok(directory)
+    }
+
+    pub fn has_supervisor(&self) -> Result<bool> {
+        match File::open(&self.0)?.try_lock() {
+            Err(TryLockError::WouldBlock) => Ok(true),
+            result => Ok(result.map(|()| false)?),
+        }
+    }
+}
+
+/// Until the switch, the previous release owns the directory's files and its API. So its binary
+/// replaces this process if the command in `matches` names such a directory.
+pub fn forward_to_previous_release(matches: &ArgMatches) -> Result<()> {
+    let commands = std::iter::successors(matches.subcommand(), |(_, parent)| parent.subcommand());
+    let (names, arguments): (Vec<_>, Vec<_>) = commands.unzip();
+    if matches!(names[..], ["upgrade", ..] | ["hub" | "node", "run"]) {
+        return Ok(());
+    }
+    let directories = arguments.iter().flat_map(|arguments| {
+        ["directory", "node"].map(|id| arguments.try_get_one::<PathBuf>(id).ok().flatten())
+    });
+    let mut upgrades = directories.flatten().map(|path| UpgradeDirectory::new(path));
+    let Some(upgrade) = upgrades.find(|upgrade| upgrade.schedule_path().exists()) else {
+        return Ok(());
+    };
+    let binary = upgrade.previous_binary_path();
+    let error = Command::new(&binary).args(std::env::args_os().skip(1)).exec();
+    Err(files::add_context("run", &binary)(error).into())
+}

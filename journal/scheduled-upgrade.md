@@ -1,0 +1,56 @@
+# Switching releases at an agreed time
+
+## Problem
+
+0.3 and 0.4 refuse each other. When seven operators upgraded from 0.2 in turn, 11, 9, 5, 0, 0, 0 and 14 of 14 flows worked. And since every hub restarts, each
+group waited for all six members ([34.9](bugs/34.9-upgrade-waits-for-absent-hub.md)): one late hub of 25 would stop six groups. 0.3 cannot be changed.
+
+## Who switches
+
+| Option | Why not |
+|---|---|
+| 0.4 also speaks wire version 3 | It needs the old session log's protocol beside the new one, for one day's use. |
+| A systemd timer or `at` that installs and restarts | It has no equivalent in a container, a reboot after the time needs more care, and the new hub learns nothing from the old. |
+| Options of `run`, with the time and the old binary | Each service file changes twice. A time in the past must be an error when it is typed, and normal after a reboot. |
+| **`upgrade schedule` writes a file, and `run` supervises the old binary** | Chosen. The checks run when an operator watches. The package may replace the old binary, since it is copied. |
+
+The way back is a snapshot of hard links, which took 50 to 110 ms for 100,000 agents. `backup` would put a full copy into the time without mail. Secrets are not copied:
+a second copy would outlive `export-secret` and a replaced secret. The time is parsed by `jiff`, which the MCP library already links, so it adds no crate.
+
+## Not waiting for late hubs
+
+The proof in 34.9 rests on five hubs that cannot tell a restart from a rollback. The supervisor can: it has watched the store's last writer until its exit. So it passes on, in
+memory, the groups in which that hub was current. A row or a file would be restored with the store, and would prove nothing.
+
+| What waited for all members | Now |
+|---|---|
+| The key logs' cold start | Cosigners start current, and the home hub reads three of them. No agent is withheld, and no `cold_start` is raised. |
+| The votes | Such a member votes at once. |
+| The first view's positions | The log of the last view's primary suffices. A later view of 0.3 would need a majority, which includes one of the voters. |
+| A late primary | Its backup's log suffices, if the supervised process had installed it. |
+
+0.3's status does not say whether the running process installed the backup's log. The supervisor infers it from a view above the one that the process knew when it had first
+caught up on the votes. That is wrong only if a view had started, but none of the three members that the process read had learned of it during the whole restart. The backup's disk
+must also have been rolled back in place by under a second, or its counter would have shown it, and the group must have had no report since, or the primary would have replaced the view.
+The simulator cannot run 0.3, so these rules are tested only on real processes and in the table of `views/positions.rs`.
+
+## The first run stopped the largest group
+
+With 25 hubs, two of them late, the node with 100,000 agents stopped gracefully. Its detaches stalled the 0.3 hub for 1.2 s, and after 1.0 s the backup took over for that node, which was still
+connected. The new primary and its backup were the two late hubs, so the group's log was on no upgraded one. I had expected failovers only from stopping hubs, against which hubs
+wait 5 s for the nodes. A node now gets 0.5 s and is then killed. Small nodes still detach in that time.
+
+## Results
+
+`tests/regressions/measure_upgrade.py`, with 25 hubs and 25 nodes on 8 cores of a busy machine, 100,000 idle agents at one hub, and about 100 flows. The late hubs cosign for the large one.
+The gap is each flow's longest time without a message, among the operators who switch.
+
+| Late operators | Skew | Median gap | Longest gap | Messages | Not run exactly once |
+|---|---|---|---|---|---|
+| 2 | 4 s | 8.5 s | 13.6 s | 15,158 | 0 |
+
+5 s of each gap is the hubs' delay, and up to the skew is the wait for the last hub. The large hub's store of 100 MB migrated in 0.6 s.
+
+## Not tested
+
+The service units and the container commands were not run, since the test machines have neither a running systemd nor Docker. Signals, exit codes and restarts were tested on plain processes.
