@@ -38,18 +38,24 @@ The simulator cannot run 0.3, so these rules are tested only on real processes a
 
 With 25 hubs, two of them late, the node with 100,000 agents stopped gracefully. Its detaches stalled the 0.3 hub for 1.2 s, and after 1.0 s the backup took over for that node, which was still
 connected. The new primary and its backup were the two late hubs, so the group's log was on no upgraded one. I had expected failovers only from stopping hubs, against which hubs
-wait 5 s for the nodes. A node now gets 0.5 s and is then killed. Small nodes still detach in that time.
+waited 5 s for the nodes. A node now gets 0.5 s and is then killed. Small nodes still detach in that time.
+
+With clocks 10 s apart, a hub stopped before its node, and its group went to the two late hubs as well. The hubs' delay is therefore 15 s, which costs every flow 10 s. A late node at
+a punctual hub can still cause such a failover. 0.3 has no way to forbid one.
 
 ## Results
 
 `tests/regressions/measure_upgrade.py`, with 25 hubs and 25 nodes on 8 cores of a busy machine, 100,000 idle agents at one hub, and about 100 flows. The late hubs cosign for the large one.
 The gap is each flow's longest time without a message, among the operators who switch.
 
-| Late operators | Skew | Median gap | Longest gap | Messages | Not run exactly once |
-|---|---|---|---|---|---|
-| 2 | 4 s | 8.5 s | 13.6 s | 15,158 | 0 |
+| Hubs' delay | Late operators | Skew | Median gap | Longest gap | Messages | Not run exactly once |
+|---|---|---|---|---|---|---|
+| 5 s | 2 | 4 s | 8.5 s | 13.6 s | 15,158 | 0 |
+| 5 s | 2 | 4 s | 8.2 s | 12.5 s | 14,989 | 0 |
+| 5 s | 0 | 4 s | 7.8 s | 11.5 s | 13,367 | 0 |
+| 5 s | 2 | 10 s | | One group waited for the late hubs. | | |
 
-5 s of each gap is the hubs' delay, and up to the skew is the wait for the last hub. The large hub's store of 100 MB migrated in 0.6 s.
+Each gap is mostly the hubs' delay and the skew. The large hub's store of 100 MB migrated in 0.6 s.
 
 ## Not tested
 

@@ -119,6 +119,8 @@ pub const DELETE_REMOVED_ENTRIES: Migration = Migration {
 
 #[cfg(test)]
 mod tests {
+    use zoweave_runtime::Store;
+
     use super::*;
 
     #[test]
@@ -128,7 +130,7 @@ mod tests {
             .child(AccountKind("former logs"), &())
             .child(AccountKind("group"), &HubId::MIN);
         store.charge_account(&account, Quotas::GROUP_ROW_BYTES);
-        store.put(&OLD_REMOVED_ENTRIES, &key, &(1, SessionEntry::default()));
+        store.put(&OLD_REMOVED_ENTRIES, &key, &(1, OldEntry::default()));
         DELETE_REMOVED_ENTRIES.run_to_completion(&mut store);
         assert!(!store.contains(&OLD_REMOVED_ENTRIES, &key));
         assert_eq!(store.get_usage(&account).byte_count, 0);

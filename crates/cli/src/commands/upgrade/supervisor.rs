@@ -22,8 +22,9 @@ use super::schedule::{Schedule, UpgradeDirectory};
 
 /// The clock can be stepped and the schedule replaced, so both are read again this often.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// Hubs stop this long after the nodes, whose detaches they record. They then fail over for no node.
-const HUB_DELAY: Duration = Duration::from_secs(5);
+/// Hubs stop this long after the nodes, whose detaches they record. A hub that stops before its
+/// node causes a failover, perhaps to hubs that miss the switch, so this covers the clocks' skew.
+const HUB_DELAY: Duration = Duration::from_secs(15);
 /// A graceful stop takes at most 11 s and a sync.
 const HUB_STOP_TIMEOUT: Duration = Duration::from_secs(15);
 /// The detaches of a large node stall a hub of 0.3. After 1 s its backup would take over for a node
