@@ -47,6 +47,9 @@ pub struct HubConfig {
     /// How many hubs must ask for an agent to make it popular. With fewer, a listed agent would reveal
     /// one hub's contact, so only simulations lower it.
     pub popular_requester_count: usize,
+    /// Rotations go to an aggregator while this many groups have some within a second. Only
+    /// simulations lower it.
+    pub busy_group_count: usize,
     /// The stored rotations per origin. Cosigners rely on all hubs having the same value, so it is
     /// not a setting; only simulations lower it.
     pub rotation_quota_bytes: u64,
@@ -85,6 +88,7 @@ impl HubConfig {
             max_tunnel_count: Self::MAX_TUNNEL_COUNT,
             warm_link_count: Self::DEFAULT_WARM_LINK_COUNT,
             popular_requester_count: 3,
+            busy_group_count: 16,
             rotation_quota_bytes: ROTATION_QUOTA_BYTES,
             health_check_interval: HEALTH_CHECK_INTERVAL,
             directory_created_at: None,

@@ -15,7 +15,7 @@ use zoweave_protocol::wire::broadcast::MAX_LATER_EVENT_SPAN;
 use zoweave_protocol::{AgentId, Digest, Evidence, HubId, KeyEvent, Timestamp, Tip};
 use zoweave_runtime::{Store, Table};
 
-use super::quota::{BULLETIN_OVERHEAD_BYTES, Quota};
+use super::quota::{AGGREGATION_QUOTA_DIVISOR, BULLETIN_OVERHEAD_BYTES, Quota};
 use super::rotation_index::{IndexKey, RotationIndex};
 use crate::limits::Limit;
 use crate::{Context, table_ids};
@@ -122,6 +122,12 @@ impl Archive {
         self.get_used_bytes(origin, quota) > quota.compute_bytes(self.rotation_quota_bytes) / 2
     }
 
+    /// Whether the quota of `origin` has room for the rotations of other hubs.
+    pub fn can_aggregate(&self, origin: HubId) -> bool {
+        self.get_used_bytes(origin, Quota::Rotations)
+            < self.rotation_quota_bytes / AGGREGATION_QUOTA_DIVISOR
+    }
+
     /// Returns false if the bulletin is known, expired, far in the future or over its origin's limit.
     pub fn insert(
         &mut self,
@@ -188,6 +194,11 @@ impl Archive {
     pub fn has_event(&self, agent: AgentId, tip: Tip) -> bool {
         self.list_digests(agent, tip.sequence_number)
             .any(|(_, digest)| digest == get_digest_prefix(tip.digest))
+    }
+
+    /// Whether a stored event has the agent and the sequence number of `event`.
+    pub fn has_any_version(&self, event: &KeyEvent) -> bool {
+        self.list_versions(event).next().is_some()
     }
 
     /// Whether an event claims to follow `tip` or to conflict with it. It reads only memory.

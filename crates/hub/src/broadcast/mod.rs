@@ -4,8 +4,10 @@
 //! A bulletin travels once along a spanning tree of its origin ([`overlay`]). Neighbors also offer
 //! each other the ids of what they hold ([`reconciler`]), which repairs whatever a dead, restored
 //! or dishonest hub did not pass on. Bulletins are signed and the set only grows until they expire,
-//! so they can be taken from anyone in any order.
+//! so they can be taken from anyone in any order. While many hubs have rotations, one of them
+//! publishes for all ([`aggregation`]).
 
+mod aggregation;
 mod archive;
 mod arrivals;
 mod evidence;
@@ -14,6 +16,7 @@ mod overlay;
 mod publisher;
 mod quota;
 mod reconciler;
+mod ring;
 mod rotation_index;
 mod shares;
 mod watchers;
@@ -29,6 +32,7 @@ use zoweave_protocol::{AgentId, Instant, InvitationId, KeyEvent, Tip, codec};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::token_bucket::TokenBucket;
 
+use self::aggregation::{Aggregator, Submitter};
 use self::archive::Archive;
 use self::arrivals::Arrivals;
 use self::overlay::Overlay;
@@ -48,6 +52,8 @@ pub struct Broadcast {
     archive: Archive,
     overlay: Overlay,
     publisher: Publisher,
+    submitter: Submitter,
+    aggregator: Aggregator,
     reconciler: Reconciler,
     shares: Shares,
     watchers: Watchers,
@@ -117,8 +123,10 @@ impl Broadcast {
     pub(crate) fn start(context: &mut Context) -> Self {
         Self {
             archive: Archive::load(context),
-            overlay: Overlay::default(),
+            overlay: Overlay::new(context.federation),
             publisher: Publisher::start(context),
+            submitter: Submitter::default(),
+            aggregator: Aggregator::default(),
             reconciler: Reconciler::default(),
             shares: Shares::load(context),
             watchers: Watchers::default(),
@@ -157,6 +165,10 @@ impl Broadcast {
             (InboundHub(_), BroadcastFrame::Fetch(ids)) => {
                 reconciler::answer_fetch(context, &self.archive, link, &ids);
             }
+            (InboundHub(hub), BroadcastFrame::Submit(events)) => {
+                self.handle_submission(context, (hub, link), &events);
+            }
+            (OutboundHub(hub), BroadcastFrame::Declined) => self.abandon_aggregator(context, hub),
             (OutboundHub(hub), BroadcastFrame::Offer(ids)) => {
                 self.reconciler.handle_offer(&self.archive, hub, ids);
             }
@@ -188,6 +200,7 @@ impl Broadcast {
             }
             Event::PeerDisconnected { hub } => {
                 self.overlay.set_reachable(*hub, false);
+                self.publisher.expire_submissions(*hub, context.io.now.monotonic);
                 self.reconciler.reset_neighbor(*hub);
             }
             Event::LinkClosed { link } => self.watchers.remove_link(*link),
@@ -209,8 +222,10 @@ impl Broadcast {
     }
 
     pub(crate) fn flush(&mut self, context: &mut Context, witness: &mut Witness) {
+        self.overlay.ring.update(context.federation);
         self.verify_arrivals(context, witness);
         self.publish_due_bulletins(context, witness);
+        self.publish_aggregated_rotations(context, witness);
         if self.next_maintenance_at <= context.io.now.monotonic {
             self.next_maintenance_at = context.io.now.monotonic + MAINTENANCE_INTERVAL;
             self.archive.delete_expired(context);
@@ -229,6 +244,7 @@ impl Broadcast {
     pub(crate) fn next_timeout(&self) -> Option<Instant> {
         let timeouts = [
             self.publisher.next_timeout(),
+            self.aggregator.next_timeout(),
             self.reconciler.next_timeout(),
             self.watchers.next_timeout(),
         ];
@@ -253,6 +269,7 @@ impl Broadcast {
             if let BulletinContent::Rotations(events) = content {
                 self.new_event_count += events.len() as u64;
                 self.watchers.queue_events(events);
+                self.submitter.record_rotations(context, events);
             }
         }
         is_new

@@ -1,9 +1,4 @@
-//! Which hubs exchange bulletins, and the spanning tree that each origin's bulletins follow.
-//!
-//! Hubs form a ring in the order of the federation file. A hub's neighbors are its cosigners and
-//! the hubs whose distance has one non-zero digit in base [`RADIX`]. A bulletin reaches the hub at
-//! distance `d` from its origin in one hop per non-zero digit of `d`, highest digit first. So degree
-//! and depth are logarithmic, each hub gets one copy, and no tree is stored or negotiated.
+//! Sends bulletins along the spanning tree of their origin, which [`Ring`] defines.
 //!
 //! Each hop costs a network delay, so the origin sends an urgent bulletin itself over every link
 //! that its traffic keeps open anyway, and the tree skips those hubs. journal/broadcast.md compares
@@ -16,18 +11,15 @@ use zoweave_protocol::wire::{BroadcastFrame, split_into_batches};
 use zoweave_protocol::{Federation, HubId};
 use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 
+use super::ring::Ring;
 use crate::Context;
 
-/// Gives 8 neighbors and 3 hops among 40 hubs, and 15 neighbors and 5 hops among 1,000.
-const RADIX: usize = 4;
-/// With a tenth of the hubs dead, one of these nearly always has what the tree failed to deliver.
-const DISTANT_NEIGHBOR_COUNT: usize = 4;
 /// In bytes: about 4,000 copies of a single rotation per second. A mass rotation exceeds it, and the
 /// tree then spreads the load over all hubs.
 const DIRECT_RATE: Rate = Rate { tokens_per_second: 2 << 20, burst_tokens: 4 << 20 };
 
-#[derive(Default)]
 pub(super) struct Overlay {
+    pub ring: Ring,
     /// The hubs whose last link closed or failed to open.
     unreachable_hubs: HashSet<HubId>,
     queued_publications: HashMap<HubId, Vec<Publication>>,
@@ -35,6 +27,11 @@ pub(super) struct Overlay {
 }
 
 impl Overlay {
+    pub fn new(federation: &Federation) -> Self {
+        let (unreachable_hubs, queued_publications, direct_bucket) = Default::default();
+        Self { ring: Ring::new(federation), unreachable_hubs, queued_publications, direct_bucket }
+    }
+
     pub fn set_reachable(&mut self, hub: HubId, is_reachable: bool) {
         if is_reachable {
             self.unreachable_hubs.swap_remove(&hub);
@@ -75,28 +72,19 @@ impl Overlay {
     /// Queues `publication` for those children of this hub that the origin did not send it to.
     /// Instead of an unreachable child, it goes to that child's children, over new links.
     pub fn queue_for_children(&mut self, context: &mut Context, publication: &Publication) {
-        let federation = context.federation.clone();
-        let (Some(origin_index), Some(own_index)) = (
-            federation.get_index(publication.bulletin.origin),
-            federation.get_index(context.hub_id),
-        ) else {
-            return;
-        };
-        let hub_count = federation.hubs().len();
-        let mut parents = vec![(own_index + hub_count - origin_index) % hub_count];
+        let (origin, mut parents) = (publication.bulletin.origin, vec![context.hub_id]);
         while let Some(parent) = parents.pop() {
-            for distance in list_children(parent, hub_count) {
-                let child_index = (origin_index + distance) % hub_count;
-                if publication.direct_recipients.contains(child_index) {
+            for child in Vec::from_iter(self.ring.list_children(origin, parent)) {
+                let index = context.federation.get_index(child);
+                if index.is_none_or(|index| publication.direct_recipients.contains(index)) {
                     continue;
                 }
-                let child = federation.hubs()[child_index].id;
                 if !self.is_unreachable(child) {
                     context.connect_to_hub(child);
                     self.queue_publication(child, publication);
                 } else if self.is_mostly_connected(context) {
                     context.connect_to_hub(child);
-                    parents.push(distance);
+                    parents.push(child);
                 }
             }
         }
@@ -122,59 +110,7 @@ impl Overlay {
 
     /// A hub that is cut off would otherwise dial the whole federation.
     fn is_mostly_connected(&self, context: &Context) -> bool {
-        let neighbors = list_neighbors(context.federation, context.hub_id);
+        let neighbors = self.ring.list_neighbors(context.federation, context.hub_id);
         2 * neighbors.iter().filter(|&&hub| self.is_unreachable(hub)).count() <= neighbors.len()
-    }
-}
-
-/// Lists the hubs that `hub` keeps a link to and reconciles with.
-pub(super) fn list_neighbors(federation: &Federation, hub: HubId) -> HashSet<HubId> {
-    let (Some(index), Some(group)) = (federation.get_index(hub), federation.get_group(hub)) else {
-        return HashSet::default();
-    };
-    let hubs = federation.hubs();
-    (list_children(0, hubs.len()).map(|distance| hubs[(index + distance) % hubs.len()].id))
-        .chain(group.cosigners.iter().copied())
-        .collect()
-}
-
-/// Whether `neighbor` is one of the neighbors farthest from `hub`. A subtree is a contiguous part of
-/// the ring, so these are the least likely to miss a bulletin together with `hub`.
-pub(super) fn is_distant_neighbor(federation: &Federation, hub: HubId, neighbor: HubId) -> bool {
-    let hub_count = federation.hubs().len();
-    federation.get_index(hub).zip(federation.get_index(neighbor)).is_some_and(|(start, end)| {
-        let distance = (end + hub_count - start) % hub_count;
-        let mut distances = list_children(0, hub_count).skip_while(|other| *other < distance);
-        distances.next() == Some(distance) && distances.count() < DISTANT_NEIGHBOR_COUNT
-    })
-}
-
-/// Lists the distances that replace one trailing zero digit of `distance`.
-fn list_children(distance: usize, hub_count: usize) -> impl Iterator<Item = usize> {
-    std::iter::successors(Some(1), |unit| Some(unit * RADIX))
-        .take_while(move |unit| *unit < hub_count && distance.is_multiple_of(unit * RADIX))
-        .flat_map(move |unit| (1..RADIX).map(move |digit| distance + digit * unit))
-        .filter(move |child| *child < hub_count)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn tree_reaches_each_hub_once_over_neighbor_links_at_logarithmic_depth() {
-        for hub_count in (2..70).chain([200, 1000]) {
-            let neighbor_distances: Vec<_> = list_children(0, hub_count).collect();
-            let mut depths = vec![None; hub_count];
-            depths[0] = Some(0);
-            for parent in 0..hub_count {
-                let depth = depths[parent].expect("a nearer hub is the parent");
-                assert!(depth <= (hub_count - 1).ilog(RADIX) + 1);
-                for child in list_children(parent, hub_count) {
-                    assert!(neighbor_distances.contains(&(child - parent)));
-                    assert_eq!(depths[child].replace(depth + 1), None);
-                }
-            }
-        }
     }
 }

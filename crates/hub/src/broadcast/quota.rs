@@ -8,6 +8,9 @@ pub(crate) const ROTATION_QUOTA_BYTES: u64 = 1 << 30;
 /// The quota for evidence, per origin and for ever, is the rotation quota divided by this. One
 /// invitation's share then holds tens of thousands of forks, or two of the longest possible log.
 const EVIDENCE_QUOTA_DIVISOR: u64 = 4;
+/// A hub aggregates only while it has used less than its quota divided by this. Its pools and their
+/// reserves take at most three quarters, so a margin remains.
+pub(super) const AGGREGATION_QUOTA_DIVISOR: u64 = 8;
 /// Charged per bulletin, for its rows and its entries in memory.
 pub(super) const BULLETIN_OVERHEAD_BYTES: u64 = 512;
 

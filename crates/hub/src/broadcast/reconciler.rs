@@ -20,7 +20,7 @@ use zoweave_runtime::{LinkId, Store, Table, Timers};
 
 use super::archive::{self, Archive};
 use super::offers::{NeighborClass, OfferQueues};
-use super::overlay::{self, Overlay};
+use super::overlay::Overlay;
 use crate::{Context, Event, table_ids};
 
 /// After this time, a requested bulletin is also requested from the next neighbor that offered it.
@@ -202,7 +202,7 @@ impl Reconciler {
 
     pub fn flush(&mut self, context: &mut Context, archive: &Archive, overlay: &Overlay) {
         let now = context.io.now.monotonic;
-        self.update_neighbors(context);
+        self.update_neighbors(context, overlay);
         while self.requested_ids.pop_due(now).is_some() {
             self.is_dirty = true;
         }
@@ -223,8 +223,7 @@ impl Reconciler {
         }
         while let Some((neighbor_class, ids)) = self.offers.pop_due(now) {
             for (&hub, &(link, _)) in &self.subscribers {
-                let is_distant =
-                    overlay::is_distant_neighbor(context.federation, hub, context.hub_id);
+                let is_distant = overlay.ring.is_distant_neighbor(hub, context.hub_id);
                 if is_distant == (neighbor_class == NeighborClass::Distant) {
                     send_offers(context, link, &ids);
                 }
@@ -267,12 +266,12 @@ impl Reconciler {
             .min()
     }
 
-    fn update_neighbors(&mut self, context: &mut Context) {
+    fn update_neighbors(&mut self, context: &mut Context, overlay: &Overlay) {
         let version = context.federation.version();
         if self.federation_version.replace(version) == Some(version) {
             return;
         }
-        let hubs = overlay::list_neighbors(context.federation, context.hub_id);
+        let hubs = overlay.ring.list_neighbors(context.federation, context.hub_id);
         self.neighbors.retain(|hub, _| hubs.contains(hub));
         self.temporary_neighbors.clear();
         for hub in hubs {

@@ -47,6 +47,10 @@ pub enum BroadcastFrame {
     LaterEvents(Vec<KeyEvent>),
     /// Between a node and its hub, in either direction.
     Evidence(Evidence),
+    /// Hub to aggregator: publish these rotations.
+    Submit(Vec<KeyEvent>),
+    /// Answers a `Submit` that the aggregator will not publish completely.
+    Declined,
 }
 
 /// A bulletin on its way along the spanning tree.

@@ -38,9 +38,9 @@ impl FrameLoss {
         frame: &Frame,
     ) -> bool {
         match frame {
-            Frame::Broadcast(BroadcastFrame::Publish(_) | BroadcastFrame::Offer(_)) => {
-                self.drops_bulletins
-            }
+            Frame::Broadcast(
+                BroadcastFrame::Publish(_) | BroadcastFrame::Offer(_) | BroadcastFrame::Submit(_),
+            ) => self.drops_bulletins,
             Frame::Group(GroupFrame { body: GroupBody::Request(request), .. }) => match request {
                 GroupRequest::Fetch(_) => {
                     [self.stalled_hub, self.lagging_hub].contains(&Some(sender))

@@ -56,6 +56,8 @@ const REAL_STORE_SEED_INTERVAL: u64 = 8;
 const RETENTION_SCAN_SEED_INTERVAL: u64 = 5;
 /// With the multiples of this seed, hubs dial on demand, as they do in a large federation.
 const COLD_LINK_SEED_INTERVAL: u64 = 3;
+/// With the multiples of this seed, any recent rotation makes hubs submit theirs to an aggregator.
+const AGGREGATION_SEED_INTERVAL: u64 = 2;
 /// A run with more events than this is in a livelock.
 const MAX_EVENT_COUNT: u64 = 400_000;
 
@@ -136,6 +138,9 @@ impl Driver {
             config.popular_requester_count = 1;
             if seed.is_multiple_of(COLD_LINK_SEED_INTERVAL) {
                 config.warm_link_count = 0;
+            }
+            if seed.is_multiple_of(AGGREGATION_SEED_INTERVAL) {
+                config.busy_group_count = 1;
             }
         }
         for node in (0..simulation.node_count())

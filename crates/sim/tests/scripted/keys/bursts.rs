@@ -72,3 +72,17 @@ fn consecutive_bulletins_share_pushes() {
         pushes.try_iter().partition(|sender| *sender == Host::Hub(BOB_HUB));
     assert_eq!([primary_pushes.len(), standby_pushes.len()], [2, 2]);
 }
+
+#[test]
+fn steady_stream_of_one_hub_shares_bulletins() {
+    let (mut simulation, agents) = start_with_pinned_agents();
+    for agent in &agents {
+        simulation.submit_rotation(agent, RotateRequest::emergency(false));
+        simulation.run_for(SECOND / 50);
+    }
+    simulation.run_for(SECOND / 8);
+
+    assert!(agents.iter().all(|agent| has_pin(&simulation, 1, agent, 1)));
+    let bulletin_count = get_status(&mut simulation, OTHER_HUB).stored_bulletin_count;
+    assert!(bulletin_count <= 38, "bulletin_count {bulletin_count}");
+}

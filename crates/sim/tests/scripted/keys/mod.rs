@@ -1,6 +1,7 @@
 //! Key lookups, revocation, the broadcast and the directory.
 
 mod acting_lookups;
+mod aggregation;
 mod broadcast;
 mod broadcast_shares;
 mod bursts;
