@@ -1,6 +1,6 @@
 # 71.8 A standby's copy ends an active replica that has a damaged row
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -15,11 +15,11 @@ Nobody takes over, although the standby had an intact store a moment before. Sto
 
 A restarted standby leaves the set, sets its store aside, and has the active replica read every row. A damaged payload is instead copied as an empty one, and so replaces the intact one.
 
-## Remaining
+## Fix
 
-A standby with a recent store should catch up from the commits that it lacks. Until then, a `node backup` of the active replica before a planned restart finds the damage
-while the standby can still take over.
+The damaged row ends only the copy. The active replica logs the error and goes on, and the standby stays `joining`, which its metric shows.
+A standby that could catch up from the commits that it lacks would also keep its intact rows; that is not built.
 
 ## Tests
 
-Expected to fail: `copy_of_a_damaged_row_does_not_end_the_active_replica` in `crates/cli/tests/cli/replicas.rs`.
+`copy_of_a_damaged_row_does_not_end_the_active_replica` in `crates/cli/tests/cli/replicas.rs`.

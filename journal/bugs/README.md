@@ -22,7 +22,6 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [70.1](70.1-partly-marked-rollback-runs-twice.md) A majority that is partly restored and partly rolled back in place hides a node's rollback
 - [70.2](70.2-withheld-claim-blocks-reused-key.md) A stored claim under a revoked key blocks the next message with its id
 - [70.4](70.4-retry-matches-expired-import.md) A retry with a reused key fails on the imported claim of an expired message
-- [71.8](71.8-copy-ends-damaged-active-replica.md) A standby's copy ends an active replica that has a damaged row
 - [72.8](72.8-small-files-exceed-quota.md) Files of up to 256 KiB exceed `file_quota`
 - [73.6](73.6-stopped-node-depends-on-session-log.md) A stopped node recovers if a majority is wiped faster than it copies the session log
 
@@ -389,6 +388,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [71.5](71.5-former-active-stays-ready.md) An idle former active replica stays ready and accepts revoked tokens
 - [71.6](71.6-token-command-confirms-lost-change.md) A token command confirms a change that a takeover has dropped
 - [71.7](71.7-send-command-fails-in-takeover.md) `zoweave send` fails during a takeover
+- [71.8](71.8-copy-ends-damaged-active-replica.md) A standby's copy ends an active replica that has a damaged row
 - [72.1](72.1-retried-task-loses-input.md) A retried task loses its input, or takes other input for an answer
 - [72.2](72.2-concurrent-saves-replace-each-other.md) Concurrent saves to one path replace each other
 - [72.3](72.3-unread-file-is-deleted.md) An unread file is deleted, and a read one is kept

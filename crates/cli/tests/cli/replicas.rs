@@ -436,7 +436,6 @@ async fn send_command_continues_after_a_takeover() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "bug 71.8")]
 async fn copy_of_a_damaged_row_does_not_end_the_active_replica() {
     let mut node = ReplicatedNode::start(0).await;
     let request = SendRequest::new(node.alice.address().clone(), "x".repeat(500));
@@ -470,6 +469,6 @@ async fn copy_of_a_damaged_row_does_not_end_the_active_replica() {
     node.get_replica(1).process.start().unwrap();
     tokio::time::sleep(Duration::from_secs(5)).await;
 
-    let result = client.get_replicas().await;
-    assert!(result.is_ok(), "bug 71.8: the active replica has exited: {result:?}");
+    let status = client.get_replicas().await.expect("the active replica is running");
+    assert!(!status.is_complete(), "an incomplete copy must not take over");
 }

@@ -34,6 +34,8 @@ pub(super) struct Follower {
     pub link: Option<LinkId>,
     pub standing: Standing,
     copy_cursor: Option<CopyCursor>,
+    /// The copy has met a damaged row, so it never ends.
+    has_copy_failed: bool,
     /// Where the unacknowledged records of the copy end.
     copy_offsets: VecDeque<u64>,
     has_secrets: bool,
@@ -76,6 +78,7 @@ impl Follower {
             link: Some(link),
             standing: Standing::Outside { admission_time: now },
             copy_cursor: Some(CopyCursor::default()),
+            has_copy_failed: false,
             copy_offsets: VecDeque::new(),
             has_secrets: false,
             copy_end_offset: None,
@@ -192,12 +195,20 @@ impl Follower {
         if self.can_copy_rows()
             && let Some(cursor) = self.copy_cursor.take()
         {
-            let rows;
-            (rows, self.copy_cursor) = io.store.read_rows(cursor, COPY_COST_PER_STEP);
-            self.send_record(io, RecordKind::Writes, rows, None);
-            self.copy_offsets.push_back(self.sent_offset);
+            match io.store.read_rows(cursor, COPY_COST_PER_STEP) {
+                Ok((rows, next_cursor)) => {
+                    self.copy_cursor = next_cursor;
+                    self.send_record(io, RecordKind::Writes, rows, None);
+                    self.copy_offsets.push_back(self.sent_offset);
+                }
+                Err(error) => {
+                    tracing::error!(%error, "cannot copy the store to a standby");
+                    self.has_copy_failed = true;
+                }
+            }
         }
-        if self.copy_cursor.is_none() && self.has_secrets && self.copy_end_offset.is_none() {
+        let has_all_rows = self.copy_cursor.is_none() && !self.has_copy_failed;
+        if has_all_rows && self.has_secrets && self.copy_end_offset.is_none() {
             self.send_record(io, RecordKind::CopyEnd, Bytes::new(), None);
             self.copy_end_offset = Some(self.sent_offset);
         }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use super::table_ids::{
     DIRECTORY_CREATED_AT, DIRECTORY_INODE, REPLICA_MEMBERSHIP, RUN_TIME, TableId,
 };
-use super::{Batch, Direction, KeyRange, Store, Write};
+use super::{Batch, Direction, KeyRange, Store, StoreError, Write};
 
 /// Their rows describe one data directory, so they never enter another.
 const LOCAL_TABLES: [TableId; 3] = [DIRECTORY_CREATED_AT, DIRECTORY_INODE, REPLICA_MEMBERSHIP];
@@ -48,32 +48,32 @@ impl Store {
 
     /// Encodes the rows from `cursor` on as writes, until their bytes and a fixed cost for each
     /// reach `target_cost`. Also returns the next cursor, unless no row follows.
+    ///
+    /// An error does not end the process, since the machine has not used the damaged row.
     pub fn read_rows(
         &self,
         CopyCursor(mut start): CopyCursor,
         target_cost: usize,
-    ) -> (Bytes, Option<CopyCursor>) {
+    ) -> Result<(Bytes, Option<CopyCursor>), StoreError> {
         let (mut rows, mut cost) = (Vec::new(), 0);
         for table_number in (start.first().copied().unwrap_or(0)..u8::MAX)
             .filter(|table_number| !is_local_table(*table_number))
         {
             start = start.max(vec![table_number]);
-            while let keys @ [_, ..] = &self.scan_table_keys(&start, KEYS_PER_SCAN)[..] {
+            while let keys @ [_, ..] = &self.scan_table_keys(&start, KEYS_PER_SCAN)?[..] {
                 for key in keys {
                     if cost >= target_cost {
-                        return (
-                            Batch::from_rows(0, rows).encode(),
-                            Some(CopyCursor(key.to_vec())),
-                        );
+                        let cursor = CopyCursor(key.to_vec());
+                        return Ok((Batch::from_rows(0, rows).encode(), Some(cursor)));
                     }
-                    let value = self.read_encoded_value(key);
+                    let value = self.read_encoded_value(key)?;
                     cost += ROW_COST + key.len() + value.len();
                     rows.push((key.clone(), value));
                 }
                 start = [&keys[keys.len() - 1][..], &[0]].concat();
             }
         }
-        (Batch::from_rows(0, rows).encode(), None)
+        Ok((Batch::from_rows(0, rows).encode(), None))
     }
 
     /// Returns whether the store has only the rows that opening it writes.
@@ -82,22 +82,24 @@ impl Store {
             .filter(|&table_number| {
                 !is_local_table(table_number) && table_number != RUN_TIME.number
             })
-            .all(|table_number| self.scan_table_keys(&[table_number], 1).is_empty())
+            .all(|table_number| {
+                self.check_read(self.scan_table_keys(&[table_number], 1))
+                    .is_some_and(|keys| keys.is_empty())
+            })
     }
 
-    fn scan_table_keys(&self, start: &[u8], limit: usize) -> Vec<Bytes> {
+    fn scan_table_keys(&self, start: &[u8], limit: usize) -> Result<Vec<Bytes>, StoreError> {
         let range = KeyRange { start: start.to_vec(), end: vec![start[0] + 1] };
-        let keys = self.backend.scan_keys(range, Direction::Ascending, limit);
-        self.check_read(keys).unwrap_or_default()
+        self.backend.scan_keys(range, Direction::Ascending, limit)
     }
 
     /// A damaged payload becomes an empty value, which is unreadable in the copy too.
-    fn read_encoded_value(&self, key: &[u8]) -> Bytes {
-        let source = self.check_read(self.backend.get_deferred(key)).flatten();
-        source.map_or(Ok(Bytes::new()), |source| source.load()).unwrap_or_else(|error| {
+    fn read_encoded_value(&self, key: &[u8]) -> Result<Bytes, StoreError> {
+        let source = self.backend.get_deferred(key)?;
+        Ok(source.map_or(Ok(Bytes::new()), |source| source.load()).unwrap_or_else(|error| {
             tracing::error!(table_number = key[0], %error, "copying an unreadable payload");
             Bytes::new()
-        })
+        }))
     }
 }
 

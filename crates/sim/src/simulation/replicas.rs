@@ -100,7 +100,12 @@ impl Simulation {
             );
             let read_rows = |replica| {
                 let store = &self.node_runner(replica)?.io().store;
-                Some(store.read_rows(CopyCursor::default(), usize::MAX).0)
+                Some(
+                    store
+                        .read_rows(CopyCursor::default(), usize::MAX)
+                        .expect("no disk is damaged")
+                        .0,
+                )
             };
             let active_secrets = &set.replicas.iter().find(|(replica, _)| *replica == active.0);
             for (replica, secrets) in &set.replicas {

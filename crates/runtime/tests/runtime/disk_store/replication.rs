@@ -25,7 +25,7 @@ async fn copy_equals_a_source_that_changes_meanwhile() {
         target.store.apply_writes(&io.encode_commit()).unwrap();
         source.writer.append(io.store.take_batch().unwrap());
         let rows;
-        (rows, cursor) = io.store.read_rows(start, 8 << 10);
+        (rows, cursor) = io.store.read_rows(start, 8 << 10).unwrap();
         target.store.apply_writes(&rows).unwrap();
         target.append_batch();
         chunk_count += 1;
