@@ -155,6 +155,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [lab](lab.md) | Checking the promises on real processes |
 | [lab-areas-and-phases](lab-areas-and-phases.md) | Areas, the table of where the time goes, and slow disks and CPUs |
 | [fleet-runs](fleet-runs.md) | What runs on separate machines found |
+| [scale-runs](scale-runs.md) | 1,000 hubs and a platform, on separate machines |
 | [independent-audit](independent-audit.md) | A black-box check, written from the docs |
 | [replaced-tests](replaced-tests.md) | An independent review of the tests that failover and the quorum log replaced |
 | [quorum-log-review](quorum-log-review.md) | An independent check of the quorum log |
