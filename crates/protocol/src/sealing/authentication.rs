@@ -1,7 +1,7 @@
 //! Proves an envelope's sender: a signature over a Merkle root whose leaves are envelopes.
 //!
 //! A leaf covers the header, which names the sender, its tip and the recipient, so a recipient cannot
-//! pass content on as sent to someone else. The sender's key signs either the root, or a delegation
+//! pass content on as sent to someone else. The sender's key signs either the root, or a certificate
 //! to a key of its node process, which lets the agents of one node share a signature.
 
 use serde::{Deserialize, Serialize};
@@ -20,12 +20,12 @@ pub(super) struct Authentication {
     pub proof: Vec<Digest>,
     pub root_signature: Signature,
     /// Absent if the sender's own key signed the root.
-    pub delegation: Option<Delegation>,
+    pub certificate: Option<ProcessCertificate>,
 }
 
 /// Valid only at the sender's tip, so a rotation revokes it together with the signing key.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Delegation {
+pub(super) struct ProcessCertificate {
     pub process_key: PublicKey,
     pub signature: Signature,
 }
@@ -41,12 +41,12 @@ pub(super) struct SignatureCheck {
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize)]
 pub(super) enum SignedValue {
     Root(Digest),
-    Delegation { sender: AgentId, tip: Tip, process_key: PublicKey },
+    ProcessCertificate { sender: AgentId, tip: Tip, process_key: PublicKey },
 }
 
 impl SignedValue {
-    pub fn build_delegation(header: &EnvelopeHeader, process_key: PublicKey) -> Self {
-        Self::Delegation { sender: header.sender, tip: header.sender_tip, process_key }
+    pub fn build_certificate(header: &EnvelopeHeader, process_key: PublicKey) -> Self {
+        Self::ProcessCertificate { sender: header.sender, tip: header.sender_tip, process_key }
     }
 }
 
@@ -65,21 +65,21 @@ impl Authentication {
         sender_key: PublicKey,
     ) -> Option<SignatureCheck> {
         Some(SignatureCheck {
-            signer: self.delegation.map_or(sender_key, |delegation| delegation.process_key),
+            signer: self.certificate.map_or(sender_key, |certificate| certificate.process_key),
             value: SignedValue::Root(paths.compute_root(leaf, self.leaf_index, &self.proof)?),
             signature: self.root_signature,
         })
     }
 
-    pub fn build_delegation_check(
+    pub fn build_certificate_check(
         &self,
         header: &EnvelopeHeader,
         sender_key: PublicKey,
     ) -> Option<SignatureCheck> {
-        let Delegation { process_key, signature } = self.delegation?;
+        let ProcessCertificate { process_key, signature } = self.certificate?;
         Some(SignatureCheck {
             signer: sender_key,
-            value: SignedValue::build_delegation(header, process_key),
+            value: SignedValue::build_certificate(header, process_key),
             signature,
         })
     }

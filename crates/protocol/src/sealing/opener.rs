@@ -31,7 +31,7 @@ pub enum OpenError {
 pub struct Opener {
     /// By the digest of the wrapped key, keyed with the decryption key that unwrapped it.
     transport_keys: Cache<Digest, TransportKey>,
-    valid_delegations: Cache<SignatureCheck, ()>,
+    valid_certificates: Cache<SignatureCheck, ()>,
     valid_roots: Cache<SignatureCheck, ()>,
     paths: PathCache,
 }
@@ -45,14 +45,14 @@ const EVICTION_INTERVAL: Duration = Duration::from_mins(5);
 struct Unverified {
     content: Bytes,
     root_check: SignatureCheck,
-    delegation_check: Option<SignatureCheck>,
+    certificate_check: Option<SignatureCheck>,
 }
 
 impl Default for Opener {
     fn default() -> Self {
         Self {
             transport_keys: Cache::new(CACHE_CAPACITY),
-            valid_delegations: Cache::new(CACHE_CAPACITY),
+            valid_certificates: Cache::new(CACHE_CAPACITY),
             valid_roots: Cache::new(ROOT_CACHE_CAPACITY),
             paths: PathCache::default(),
         }
@@ -63,7 +63,7 @@ impl Opener {
     /// Erases the keys that were unused for five to ten minutes.
     pub fn evict_unused_keys(&mut self, now: Instant) {
         self.transport_keys.evict_unused(now, EVICTION_INTERVAL);
-        self.valid_delegations.evict_unused(now, EVICTION_INTERVAL);
+        self.valid_certificates.evict_unused(now, EVICTION_INTERVAL);
     }
 
     /// When [`Self::evict_unused_keys`] is due, if the opener has a transport key.
@@ -92,8 +92,8 @@ impl Opener {
         let mut results: Vec<_> = std::iter::zip(requests, transport_keys)
             .map(|(request, key)| decrypt_envelope(&mut self.paths, request, key))
             .collect();
-        reject_invalid(&mut self.valid_delegations, &mut results, |unverified| {
-            unverified.delegation_check
+        reject_invalid(&mut self.valid_certificates, &mut results, |unverified| {
+            unverified.certificate_check
         });
         reject_invalid(&mut self.valid_roots, &mut results, |unverified| {
             Some(unverified.root_check)
@@ -124,7 +124,7 @@ fn decrypt_envelope(
         root_check: authentication
             .build_root_check(paths, leaf, request.sender_key)
             .ok_or(OpenError::InvalidSignature)?,
-        delegation_check: authentication.build_delegation_check(&header, request.sender_key),
+        certificate_check: authentication.build_certificate_check(&header, request.sender_key),
     })
 }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rand::{CryptoRng, RngExt};
 
 use super::CACHE_CAPACITY;
-use super::authentication::{Authentication, Delegation, Salt, SignedValue, hash_leaf};
+use super::authentication::{Authentication, ProcessCertificate, Salt, SignedValue, hash_leaf};
 use super::transport_key::TransportKey;
 use crate::collections::Cache;
 use crate::crypto::Seed;
@@ -19,7 +19,7 @@ use crate::{
 /// Bounds how much recorded traffic a later theft of the sender's memory can decrypt.
 const KEY_LIFETIME: Duration = Duration::from_mins(15);
 /// A smaller batch usually has no two envelopes for one node, so a shared signature would save no
-/// verification and add that of the delegation.
+/// verification and add that of the certificate.
 const MIN_SHARED_SIGNATURE_COUNT: usize = 4;
 /// A proof then has at most 256 bytes.
 const MAX_TREE_LEAF_COUNT: usize = 256;
@@ -50,7 +50,7 @@ pub struct Sealer {
 struct ProcessKeys {
     expires_at: Instant,
     signing_key: SigningKey,
-    delegations: Cache<SignedValue, Signature>,
+    certificates: Cache<SignedValue, Signature>,
     /// Transport keys derive from it and the recipient's encryption key.
     transport_secret: Seed,
     transport_keys: Cache<EncryptionKey, TransportKey>,
@@ -61,12 +61,12 @@ struct PreparedRequest<'a> {
     request: SealRequest<'a>,
     salt: Salt,
     transport_key: Option<TransportKey>,
-    delegation: Option<Delegation>,
+    certificate: Option<ProcessCertificate>,
 }
 
 impl Sealer {
     /// Must follow each creation and rotation of a local agent. Whoever stole a signing key from
-    /// memory has the process keys too, and a newer signing key must not delegate to those.
+    /// memory has the process keys too, and a newer signing key must not certify those.
     pub fn discard_keys(&mut self) {
         self.keys = None;
     }
@@ -112,8 +112,8 @@ impl Sealer {
             requests.iter().map(|request| request.encryption_key),
         ));
         let is_shared = requests.len() >= MIN_SHARED_SIGNATURE_COUNT;
-        let mut delegations =
-            if is_shared { keys.load_delegations(&requests) } else { Vec::new() }.into_iter();
+        let mut certificates =
+            if is_shared { keys.load_certificates(&requests) } else { Vec::new() }.into_iter();
         // One draw serves the batch, since each is a system call.
         let mut salts = vec![Salt::default(); requests.len()];
         rng.fill_bytes(salts.as_flattened_mut());
@@ -123,7 +123,7 @@ impl Sealer {
                 request,
                 salt,
                 transport_key,
-                delegation: delegations.next(),
+                certificate: certificates.next(),
             })
             .collect();
         prepared
@@ -143,7 +143,7 @@ impl ProcessKeys {
         Self {
             expires_at: now + KEY_LIFETIME,
             signing_key: SigningKey::from_seed(rng.random()),
-            delegations: Cache::new(CACHE_CAPACITY),
+            certificates: Cache::new(CACHE_CAPACITY),
             transport_secret: Seed(rng.random()),
             transport_keys: Cache::new(CACHE_CAPACITY),
         }
@@ -161,19 +161,19 @@ impl ProcessKeys {
         parallel::map_cached(&mut self.transport_keys, encryption_keys, |key| *key, create_key)
     }
 
-    fn load_delegations(&mut self, requests: &[SealRequest]) -> Vec<Delegation> {
+    fn load_certificates(&mut self, requests: &[SealRequest]) -> Vec<ProcessCertificate> {
         let process_key = self.signing_key.public_key();
         let build_value =
-            |request: &SealRequest| SignedValue::build_delegation(&request.header, process_key);
+            |request: &SealRequest| SignedValue::build_certificate(&request.header, process_key);
         let sign_value = |request: &SealRequest| {
             Some(request.signing_key.sign(Domain::Envelope, &build_value(request)))
         };
         let signatures =
-            parallel::map_cached(&mut self.delegations, requests, build_value, sign_value);
+            parallel::map_cached(&mut self.certificates, requests, build_value, sign_value);
         signatures
             .into_iter()
             .flatten()
-            .map(|signature| Delegation { process_key, signature })
+            .map(|signature| ProcessCertificate { process_key, signature })
             .collect()
     }
 }
@@ -193,12 +193,12 @@ fn seal_tree(
     let root_signature = signing_key.sign(Domain::Envelope, &SignedValue::Root(tree.root()));
     (batch.iter().zip(0..=u8::MAX))
         .map(|(item, leaf_index)| {
-            let PreparedRequest { ref request, salt, delegation, .. } = *item;
+            let PreparedRequest { ref request, salt, certificate, .. } = *item;
             let transport_key =
                 item.transport_key.as_ref().ok_or(SealError(request.encryption_key))?;
             let proof = tree.build_proof(leaf_index);
             let authentication =
-                Authentication { salt, leaf_index, proof, root_signature, delegation };
+                Authentication { salt, leaf_index, proof, root_signature, certificate };
             buffer.clear();
             codec::encode_into(&request.header, &mut buffer);
             let header_length = buffer.len();
