@@ -113,6 +113,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [workers](workers.md) | One poll for many agents, retries, suspended tasks, children, and the times of a message |
 | [client-replicas](client-replicas.md) | How clients find the active replica |
 | [large-payloads](large-payloads.md) | Sending 16 MiB without delaying small messages |
+| [delegation](delegation.md) | Chains that the key log revokes, and sub-agents that leave nothing behind |
 | [files](files.md) | A file of any size as one message |
 | [other-workloads](other-workloads.md) | Workloads other than steady 1 KiB messages |
 | [sparse-links](sparse-links.md) | What 2,000 nearly idle links cost a hub |

@@ -392,7 +392,7 @@ impl Client {
 }
 
 impl Client {
-    async fn post_and_wait<T: DeserializeOwned>(
+    pub(crate) async fn post_and_wait<T: DeserializeOwned>(
         &self,
         path: &str,
         body: &impl Serialize,

@@ -6,6 +6,7 @@ mod call_stream;
 mod calls;
 mod connector;
 mod consumer;
+mod delegations;
 mod error;
 mod events;
 mod files;

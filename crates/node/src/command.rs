@@ -69,6 +69,7 @@ define_union! {
         Agent(AgentInfo),
         Agents(BatchResults<AgentInfo>),
         AgentPage(Page<AgentInfo>),
+        Delegation(DelegationInfo),
         KeyLog(KeyLogExport),
         Identity(Box<IdentityInfo>),
         Evidence(EvidenceExport),
@@ -151,6 +152,14 @@ pub enum IdentityCommand {
     Move { request: MoveAgentsRequest, wait: Duration },
     /// [`Reply::Agents`], once the group stores each last event or after `wait`.
     Retire { agents: Vec<Name>, wait: Duration },
+    /// [`Reply::Delegation`], or the error `unavailable` while the agent's tip is unconfirmed.
+    Delegate { agent: Name, request: DelegateRequest },
+    /// [`Reply::Agents`] with one item, once the group stores the revoking event or after `wait`.
+    RevokeDelegation { agent: Name, delegate: Address, wait: Duration },
+    /// [`Reply::Delegation`].
+    GetChain { agent: Name },
+    /// [`Reply::Delegation`].
+    SetChain { agent: Name, chain: Option<String> },
     /// Runs a command that has a `wait`, and keeps `secrets` in memory until its reply.
     WithSecrets { secrets: Vec<RotationSecret>, command: Box<IdentityCommand> },
 }

@@ -91,6 +91,10 @@ pub enum Event {
         owner: WriteOwner,
         result: Result<(), ApiError>,
     },
+    /// The agent presents another delegation chain, or none.
+    ChainChanged {
+        agent: AgentId,
+    },
     NoticeRenewed {
         agent: AgentId,
     },

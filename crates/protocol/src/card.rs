@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::Verify;
+use crate::delegation::{DelegationChain, MAX_CHAIN_LENGTH};
 use crate::{AgentId, Domain, PublicKey, Signature, SigningKey, Timestamp, Tip};
 
 const MAX_TITLE_BYTES: usize = 128;
@@ -26,13 +27,34 @@ pub struct Card {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedCardContent", into = "EncodedCardContent")]
 pub struct CardContent {
     pub title: String,
     pub description: String,
     pub tags: Vec<String>,
     /// JSON text for applications. It is not searched.
     pub details: Option<String>,
+    /// The agent's chain when it signed the card.
+    pub chain: Option<DelegationChain>,
     pub published_at: Timestamp,
+}
+
+#[derive(Serialize, Deserialize)]
+struct EncodedCardContent {
+    title: String,
+    description: String,
+    tags: Vec<String>,
+    details: CardDetails,
+    published_at: Timestamp,
+}
+
+/// Cards from before version 0.4 have an optional text here, which decodes as one of the first two
+/// variants.
+#[derive(Serialize, Deserialize)]
+enum CardDetails {
+    Empty,
+    Details(String),
+    WithChain { details: Option<String>, chain: DelegationChain },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -61,7 +83,9 @@ impl CardContent {
     pub fn check_limits(&self) -> Result<(), CardError> {
         let details_length = self.details.as_ref().map_or(0, String::len);
         let tags = self.tags.iter().map(|tag| ("tag length in bytes", tag.len(), 1, MAX_TAG_BYTES));
+        let chain_length = self.chain.as_ref().map_or(0, |chain| chain.links().len());
         let fields = [
+            ("chain length", chain_length, 0, MAX_CHAIN_LENGTH),
             ("title length in bytes", self.title.len(), 1, MAX_TITLE_BYTES),
             ("description length in bytes", self.description.len(), 0, MAX_DESCRIPTION_BYTES),
             ("tag count", self.tags.len(), 0, MAX_TAG_COUNT),
@@ -75,14 +99,17 @@ impl CardContent {
         Ok(())
     }
 
-    /// Returns the words of the title, the description and the tags.
+    /// Returns the words of the title, the description and the tags, and one for each claimed delegator.
     pub fn list_words(&self) -> BTreeSet<String> {
         self.list_words_with(fold_case)
     }
 
     pub fn list_words_with(&self, normalize_word: fn(&str) -> String) -> BTreeSet<String> {
         let texts = [&self.title, &self.description].into_iter().chain(&self.tags);
-        texts.flat_map(|text| split_runs(text)).map(normalize_word).collect()
+        let links = self.chain.iter().flat_map(DelegationChain::links);
+        (texts.flat_map(|text| split_runs(text)).map(normalize_word))
+            .chain(links.map(|link| format_delegator_word(link.delegator)))
+            .collect()
     }
 
     /// Whether each word of `query` starts some word of the card.
@@ -90,6 +117,35 @@ impl CardContent {
         let words = self.list_words();
         split_words(query).all(|term| words.iter().any(|word| word.starts_with(&term)))
     }
+}
+
+impl From<CardContent> for EncodedCardContent {
+    fn from(content: CardContent) -> Self {
+        let CardContent { title, description, tags, details, chain, published_at } = content;
+        let details = match chain {
+            Some(chain) => CardDetails::WithChain { details, chain },
+            None => details.map_or(CardDetails::Empty, CardDetails::Details),
+        };
+        Self { title, description, tags, details, published_at }
+    }
+}
+
+impl From<EncodedCardContent> for CardContent {
+    fn from(encoded: EncodedCardContent) -> Self {
+        let EncodedCardContent { title, description, tags, details, published_at } = encoded;
+        let (details, chain) = match details {
+            CardDetails::Empty => (None, None),
+            CardDetails::Details(details) => (Some(details), None),
+            CardDetails::WithChain { details, chain } => (details, Some(chain)),
+        };
+        Self { title, description, tags, details, chain, published_at }
+    }
+}
+
+/// Returns the word under which hubs index the cards that claim `delegator`. Its first letter,
+/// U+01C2, keeps ordinary queries from matching it as a prefix.
+pub fn format_delegator_word(delegator: AgentId) -> String {
+    format!("\u{1c2}{}", hex::encode(&delegator.0[..12]))
 }
 
 /// Splits `text` into its runs of letters and digits, with their letter case folded.
@@ -120,6 +176,7 @@ mod tests {
             description: "Translates contracts, fast.".into(),
             tags: vec!["legal-tech".into()],
             details: Some("\"hidden\"".into()),
+            chain: None,
             published_at: Timestamp(1),
         }
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, DecodeError};
+use crate::delegation::{DelegationChain, MAX_CHAIN_LENGTH, QueueAndChain};
 use crate::expiry_chain::ExpiryChain;
 use crate::limits::MAX_PAYLOAD_BYTES;
 use crate::payload::MAX_CONTENT_TYPE_LENGTH;
@@ -22,7 +23,7 @@ use crate::{
 pub const RECEIPT_EXPIRY_EXTENSION: Duration = Duration::from_secs(2);
 
 /// One transmission of a message. Copies of a message differ at most in `sender_fence`,
-/// `predecessor`, `expiry_chain` and `token_offer`, unless one is a withdrawal or follows a restore.
+/// `predecessor`, `expiry_chain`, `chain` and `token_offer`, unless one is a withdrawal or follows a restore.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "EncodedContent", into = "EncodedContent")]
 pub struct MessageContent {
@@ -41,6 +42,8 @@ pub struct MessageContent {
     pub send: Option<SendIdentity>,
     /// The recipient's queue. `None` is its unnamed queue.
     pub queue: Option<Name>,
+    /// The sender's chain when it sealed this copy.
+    pub chain: Option<DelegationChain>,
     pub task: Option<TaskPart>,
     pub body: MessageBody,
 }
@@ -51,7 +54,7 @@ struct EncodedContent {
     sender_fence: u32,
     recipient_sequence_number: u32,
     copy_fields: CopyFields,
-    queue: Option<Name>,
+    queue: QueueAndChain,
     task: Option<TaskPart>,
     body: MessageBody,
 }
@@ -218,7 +221,9 @@ impl MessageContent {
         };
         let Payload { content_type, bytes, .. } = &self.body.payload;
         let content_type_length = content_type.as_ref().map_or(0, String::len);
+        let chain_length = self.chain.as_ref().map_or(0, |chain| chain.links().len());
         for (name, value, maximum) in [
+            ("chain length", chain_length as u64, MAX_CHAIN_LENGTH as u64),
             ("payload length", bytes.len() as u64, MAX_PAYLOAD_BYTES as u64),
             ("content_type length", content_type_length as u64, MAX_CONTENT_TYPE_LENGTH as u64),
             ("expires_at", expires_at.0, latest_time.0),
@@ -266,6 +271,7 @@ impl From<MessageContent> for EncodedContent {
         } else {
             predecessor.map_or(CopyFields::Empty, CopyFields::Predecessor)
         };
+        let queue = QueueAndChain::new(queue, content.chain);
         Self { sender_fence, recipient_sequence_number, copy_fields, queue, task, body }
     }
 }
@@ -274,8 +280,16 @@ impl From<EncodedContent> for MessageContent {
     fn from(encoded: EncodedContent) -> Self {
         let EncodedContent { sender_fence, recipient_sequence_number, queue, task, body, .. } =
             encoded;
-        let content =
-            Self { sender_fence, recipient_sequence_number, queue, task, body, ..Self::default() };
+        let (queue, chain) = queue.into_parts();
+        let content = Self {
+            sender_fence,
+            recipient_sequence_number,
+            queue,
+            chain,
+            task,
+            body,
+            ..Self::default()
+        };
         match encoded.copy_fields {
             CopyFields::Empty => content,
             CopyFields::Predecessor(id) => Self { predecessor: Some(id), ..content },
@@ -397,6 +411,7 @@ mod tests {
             expiry_chain: ExpiryChain::default(),
             is_withdrawn: false,
             queue: Some("q".parse().unwrap()),
+            chain: None,
             task: Some(TaskPart::Request {
                 deadline: Timestamp(5),
                 requester_sequence_number: 6,

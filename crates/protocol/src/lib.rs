@@ -6,6 +6,7 @@ pub mod card;
 pub mod content;
 pub mod credentials;
 pub mod crypto;
+pub mod delegation;
 pub mod envelope;
 pub mod expiry_chain;
 pub mod federation;

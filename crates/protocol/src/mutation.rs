@@ -42,6 +42,7 @@ define_rules! {
     PopularAgentIsWithdrawn,
     DeposedHomeHubDiscardsNotices,
     ClaimRechecksKey,
+    ChainChecksRevocations,
     SupersededCopyIsKept,
     StrandedMessageIsReported,
     HubConfirmsClaim,

@@ -1,10 +1,13 @@
 //! The record of a simulation. It is kept outside the processes, where no restore can erase it.
 
+use std::time::Duration;
+
 use zoweave_client::types::{ApiError, EventData, Outcome, ReceivedMessage, SettleStatus};
 use zoweave_protocol::{
     AgentId, Alert, EnvelopeHeader, Federation, HubId, Instant, MessageId, Name, Notice, TaskId,
     Timestamp,
 };
+use zoweave_runtime::RequestId;
 
 use crate::{Agent, Backup, Host, HubFact, LogFact, MessageRequest, StopKind};
 
@@ -71,6 +74,7 @@ pub enum Observation {
         names: Vec<Name>,
         action: OperatorAction,
     },
+    Delegation(DelegationFact),
     /// `hub` showed that it is current in the group of `home`.
     CaughtUp {
         hub: usize,
@@ -233,10 +237,42 @@ pub enum Observation {
     },
 }
 
+/// An operator's command that concerns delegations, or its answer.
+#[derive(Debug, Clone, Copy)]
+pub enum DelegationFact {
+    IssueRequested {
+        request: RequestId,
+        delegator: AgentId,
+        delegate: AgentId,
+        ttl: Duration,
+    },
+    Issued {
+        request: RequestId,
+        sequence_number: u32,
+        remaining_time: Duration,
+    },
+    IssueRefused {
+        request: RequestId,
+    },
+    RevocationRequested {
+        request: RequestId,
+        delegator: AgentId,
+        delegate: AgentId,
+    },
+    /// The group has witnessed the delegator's log up to `sequence_number`.
+    Revoked {
+        request: RequestId,
+        sequence_number: u32,
+    },
+    EmergencyRequested {
+        node: usize,
+    },
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum OperatorAction {
     Retirement,
-    /// A recovery, an emergency rotation, or a move without the old hub.
+    /// A recovery, an emergency rotation, a revocation, or a move without the old hub.
     PossibleRecovery,
 }
 

@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use zoweave_protocol::mutation::Rule;
 use zoweave_sim::random::{
-    FIRST_DRAIN_SEED, FIRST_FILE_SEED, FIRST_QUORUM_SEED, FIRST_REPLICA_SEED, FIRST_SCENARIO_SEED,
-    Sweep, SweepReport, run_seed,
+    FIRST_DELEGATION_SEED, FIRST_DRAIN_SEED, FIRST_FILE_SEED, FIRST_QUORUM_SEED,
+    FIRST_REPLICA_SEED, FIRST_SCENARIO_SEED, Sweep, SweepReport, run_seed,
 };
 
 fn run_sweep(seeds: Range<u64>, removed_rule: Option<Rule>) -> SweepReport {
@@ -101,4 +101,11 @@ fn frequent_counterexamples_are_found() {
         let seeds = FIRST_QUORUM_SEED..FIRST_QUORUM_SEED + 5000;
         assert_ne!(run_sweep(seeds, Some(rule)).failures, [], "{rule:?}");
     }
+    let seeds = FIRST_DELEGATION_SEED..FIRST_DELEGATION_SEED + 5000;
+    assert_ne!(run_sweep(seeds, Some(Rule::ChainChecksRevocations)).failures, []);
+}
+
+#[test]
+fn delegation_seeds_keep_the_promises() {
+    assert_eq!(run_sweep(FIRST_DELEGATION_SEED..FIRST_DELEGATION_SEED + 300, None).failures, []);
 }

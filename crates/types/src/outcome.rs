@@ -61,6 +61,8 @@ pub enum FailureReason {
     NoConsumer,
     /// The message answers a question of an earlier attempt of its task. The task continues.
     Skipped,
+    /// The sender's delegation chain has expired, is revoked or does not verify.
+    InvalidDelegation,
 }
 
 impl FailureReason {

@@ -23,8 +23,14 @@ pub enum ContactCommand {
     /// List aliases
     List,
     /// Accept a sender's messages, even if a broader rule blocks them
-    Allow(RuleArguments),
-    /// Refuse a sender's messages. `block --all` makes the allowed senders the only ones
+    Allow {
+        #[command(flatten)]
+        rule: RuleArguments,
+        /// Also accept each agent that acts for the sender
+        #[arg(long, conflicts_with = "all")]
+        delegates: bool,
+    },
+    /// Refuse the messages of a sender and of its delegates. `block --all` makes the allowed senders the only ones
     Block(RuleArguments),
     /// Remove an allow or block rule
     RemoveRule(RuleArguments),
@@ -66,7 +72,10 @@ impl ContactCommand {
                 let contacts = client.list_contacts().await?;
                 output.print(&contacts, format_contacts(&contacts))
             }
-            Self::Allow(rule) => rule.set_rule(&client, output, Some(Access::Allow)).await,
+            Self::Allow { rule, delegates } => {
+                let access = if delegates { Access::AllowDelegates } else { Access::Allow };
+                rule.set_rule(&client, output, Some(access)).await
+            }
             Self::Block(rule) => rule.set_rule(&client, output, Some(Access::Block)).await,
             Self::RemoveRule(rule) => rule.set_rule(&client, output, None).await,
             Self::Directory(command) => command.run(client, output).await,

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use zoweave_client::Client;
-use zoweave_client::types::{CardRequest, Listing, Name, SearchRequest, SearchResponse};
+use zoweave_client::types::{Address, CardRequest, Listing, Name, SearchRequest, SearchResponse};
 use zoweave_protocol::json::parse_exact_json;
 use zoweave_runtime::files::read_text;
 
@@ -19,6 +19,9 @@ pub enum DirectoryCommand {
         /// Search only this hub
         #[arg(long)]
         hub: Option<String>,
+        /// Show only agents that verifiably act for this one
+        #[arg(long)]
+        delegator: Option<Address>,
         /// The most results, up to 100
         #[arg(long, default_value_t = SearchRequest::default().limit)]
         limit: u32,
@@ -46,8 +49,8 @@ pub enum DirectoryCommand {
 impl DirectoryCommand {
     pub async fn run(self, client: Client, output: Output) -> Result<()> {
         let listing = match self {
-            Self::Search { words, hub, limit } => {
-                let request = SearchRequest { query: words.join(" "), hub, limit };
+            Self::Search { words, hub, delegator, limit } => {
+                let request = SearchRequest { query: words.join(" "), hub, delegator, limit };
                 let response = client.search_directory(&request).await?;
                 return output.print(&response, format_results(&response));
             }

@@ -7,6 +7,7 @@ mod backup;
 mod completions;
 mod connection;
 mod contact;
+mod delegation;
 mod demo;
 mod directory;
 mod doctor;
@@ -74,6 +75,8 @@ enum Command {
     Resolve(resolve::ResolveCommand),
     /// Find agents, and manage aliases and the allow and block lists
     Contact(WithNode<contact::ContactCommand>),
+    /// Let agents act for an organization or another agent
+    Delegation(WithNode<delegation::DelegationCommand>),
     /// Connect unmodified A2A clients and agents through the federation
     #[command(subcommand)]
     A2a(a2a::A2aCommand),
@@ -136,6 +139,9 @@ impl Command {
                 command.run(node.create_client()?, output).await?
             }
             Self::Task(WithNode { command, node }) => {
+                command.run(node.create_client()?, output).await?
+            }
+            Self::Delegation(WithNode { command, node }) => {
                 command.run(node.create_client()?, output).await?
             }
             Self::Contact(WithNode { command, node }) => {

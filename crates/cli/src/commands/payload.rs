@@ -121,5 +121,10 @@ pub fn print_message_line(
             format!("({} bytes of binary data) base64:{encoded}", payload.bytes.len())
         }
     };
-    output.print(message, format_args!("{}{task}{state}: {text}", message.sender_address()))
+    let delegators = super::delegation::format_delegators(&message.delegators);
+    let delegators = delegators.map(|list| format!(" for {list}")).unwrap_or_default();
+    output.print(
+        message,
+        format_args!("{}{delegators}{task}{state}: {text}", message.sender_address()),
+    )
 }

@@ -27,13 +27,18 @@ pub struct AddContactRequest {
 #[serde(rename_all = "snake_case")]
 pub enum Access {
     Allow,
+    /// Blocks the sender, and each agent whose chain names it as a delegator.
     Block,
+    /// Allows the sender, and each agent that acts for it.
+    AllowDelegates,
 }
 
 zoweave_types::implement_display_from_serde!(Access);
 
 /// An entry of an allow or block list. The first rule that exists decides: for this agent and
 /// sender, for this sender, for this agent, for neither. With no rule, a message is allowed.
+///
+/// The rules that name a sender's delegators rank with those that name the sender, and a block wins.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct AccessRule {

@@ -60,6 +60,9 @@ pub struct SearchRequest {
     pub query: String,
     /// Searches only the hub with this name.
     pub hub: Option<String>,
+    /// Returns only agents that act for this one. `query` is then limited to 229 bytes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub delegator: Option<Address>,
     /// From 1 to 100. The default is 20.
     pub limit: u32,
 }
@@ -80,11 +83,14 @@ pub struct SearchResult {
     pub id: AgentId,
     pub address: Address,
     pub tip: Tip,
+    /// The verified agents for which it acts, from its direct delegator to the root.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub delegators: Vec<AgentId>,
     pub card: CardInfo,
 }
 
 impl Default for SearchRequest {
     fn default() -> Self {
-        Self { query: String::new(), hub: None, limit: 20 }
+        Self { query: String::new(), hub: None, delegator: None, limit: 20 }
     }
 }

@@ -153,6 +153,10 @@ pub struct ReceivedMessage {
     pub payload: Payload,
     #[serde(default, skip_serializing_if = "Headers::is_empty")]
     pub headers: Headers,
+    /// The agents for which the sender acts, from its direct delegator to the root, as verified for
+    /// this response. Empty in a dead letter, and in a task's result once its chain has ended.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub delegators: Vec<AgentId>,
     /// The name of the sender's home hub.
     pub sender_hub: String,
     /// The tip whose signing key signed the message.

@@ -13,7 +13,7 @@ use sse_stream::{Sse, SseStream};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use zoweave_client::types::{
-    Address, AgentId, ErrorCode, Failure, FailureReason, Payload, ReceivedMessage, TaskState,
+    AgentId, ErrorCode, Failure, FailureReason, Payload, ReceivedMessage, TaskState,
     UpdateTaskRequest,
 };
 use zoweave_client::{Agent, ConsumerOptions, HandlerError, Task};
@@ -23,7 +23,7 @@ use super::large_bodies::{check_size, load_payload, store_payload};
 use super::marker::{convert_for_peer, find_restore};
 use super::restarts::ConnectorStarts;
 use super::rpc::{Call, Operation, TaskSnapshot};
-use super::upstream::{ABANDONED_REQUEST_TIMEOUT, Upstream, UpstreamError, read_response};
+use super::upstream::{ABANDONED_REQUEST_TIMEOUT, Sender, Upstream, UpstreamError, read_response};
 use super::wire::{Frame, Queue, Request, Response, encode_payload};
 use crate::CLOSE_TIMEOUT;
 
@@ -54,7 +54,7 @@ pub struct Exposer {
 struct Forwarder {
     exposer: Arc<Exposer>,
     carrier: Task,
-    sender: Address,
+    sender: Sender,
     sender_id: AgentId,
     /// The request without its body.
     head: Request,
@@ -185,7 +185,7 @@ impl Exposer {
         let mut forwarder = Forwarder {
             exposer: self,
             carrier: carrier.clone(),
-            sender,
+            sender: Sender { address: sender, delegators: message.delegators.clone() },
             sender_id: message.sender,
             head,
             call,

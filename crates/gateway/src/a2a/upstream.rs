@@ -11,12 +11,12 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
-use zoweave_client::types::Address;
+use zoweave_client::types::{Address, AgentId};
 use zoweave_types::json::parse_untrusted_json;
 use zoweave_types::limits::MAX_PAYLOAD_BYTES;
 
 use super::card::{CARD_PATHS, list_interface_paths};
-use super::wire::{Headers, Request, Response, SENDER_HEADER};
+use super::wire::{DELEGATORS_HEADER, Headers, Request, Response, SENDER_HEADER};
 
 /// Below the keep-alive time of common servers (2 s for gunicorn, 5 s for uvicorn and Node.js). A
 /// request that meets a closing connection has an unknown outcome, and cannot be repeated.
@@ -63,6 +63,13 @@ pub(super) enum UpstreamError {
     Connection(Box<dyn std::error::Error + Send + Sync>),
 }
 
+/// The verified peer that has made a call.
+#[derive(Clone)]
+pub(super) struct Sender {
+    pub address: Address,
+    pub delegators: Vec<AgentId>,
+}
+
 impl Upstream {
     /// `url` is what an A2A client would be given: the card is at its well-known path below it.
     pub fn new(url: &str) -> Result<Self, InvalidUrl> {
@@ -106,7 +113,7 @@ impl Upstream {
     pub(super) async fn forward_request(
         &self,
         request: Request,
-        sender: &Address,
+        sender: &Sender,
         disconnection: &CancellationToken,
     ) -> Result<hyper::Response<Incoming>, UpstreamError> {
         let path = match request.body {
@@ -158,15 +165,19 @@ impl Upstream {
     async fn send_request(
         &self,
         Request { path, query, headers, body, .. }: Request,
-        sender: Option<&Address>,
+        sender: Option<&Sender>,
         disconnection: &CancellationToken,
     ) -> Result<hyper::Response<Incoming>, UpstreamError> {
         let query = query.map(|query| format!("?{query}")).unwrap_or_default();
         let mut builder = hyper::Request::builder()
             .method(if body.is_some() { Method::POST } else { Method::GET })
             .uri(format!("{}{path}{query}", self.origin));
-        if let Some(sender) = sender {
-            builder = builder.header(SENDER_HEADER, sender.to_string());
+        if let Some(Sender { address, delegators }) = sender {
+            builder = builder.header(SENDER_HEADER, address.to_string());
+            if !delegators.is_empty() {
+                let identifiers = Vec::from_iter(delegators.iter().map(AgentId::to_string));
+                builder = builder.header(DELEGATORS_HEADER, identifiers.join(", "));
+            }
         }
         let mut request = builder.body(Full::from(body.unwrap_or_default()))?;
         request.headers_mut().extend(headers.to_request_headers());

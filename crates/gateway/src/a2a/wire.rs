@@ -10,6 +10,8 @@ use super::marker::MarkerIds;
 
 /// Tells the agent which verified peer sent a request.
 pub(super) const SENDER_HEADER: &str = "zoweave-sender";
+/// Lists the verified agents for which that peer acts, from its direct delegator to the root.
+pub(super) const DELEGATORS_HEADER: &str = "zoweave-delegators";
 
 /// Request headers that describe one HTTP connection, or that only a trusted proxy may set.
 const DROPPED_REQUEST_HEADERS: [&str; 16] = [

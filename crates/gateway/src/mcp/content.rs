@@ -18,6 +18,7 @@ pub(super) fn describe_message(handle: &str, message: &ReceivedMessage, offset: 
     let mut description = json!({
         "handle": handle,
         "verified_sender": message.sender_address(),
+        "verified_delegators": (!message.delegators.is_empty()).then_some(&message.delegators),
         "accepted_at": message.accepted_at,
         "task": message.task,
         "request_send_id": message.request_send_id,

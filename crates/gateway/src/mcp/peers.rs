@@ -17,6 +17,8 @@ const DEFAULT_RESULT_COUNT: u32 = 10;
 struct SearchArguments {
     /// Each word must start a word of the title, description or tags. Empty matches every card.
     query: String,
+    /// Returns only agents that verifiably act for this address or alias, such as an organization's.
+    delegator: Option<String>,
     /// From 1 to 100. The default is 10.
     limit: Option<u32>,
     /// Also return each card's details, which can be long.
@@ -56,13 +58,16 @@ impl McpServer {
         Parameters(arguments): Parameters<SearchArguments>,
     ) -> ToolResult {
         let limit = arguments.limit.unwrap_or(DEFAULT_RESULT_COUNT);
-        let request = SearchRequest { query: arguments.query, hub: None, limit };
+        let delegator =
+            arguments.delegator.map(|text| parse_argument("delegator", &text)).transpose()?;
+        let request = SearchRequest { query: arguments.query, hub: None, delegator, limit };
         let query = self.agent.client().search_directory(&request);
         let response = limit_query(MAX_CALL_DURATION, query).await?;
-        let describe_result = |SearchResult { address, card, .. }| {
+        let describe_result = |SearchResult { address, delegators, card, .. }| {
             let details = card.details.filter(|_| arguments.include_details);
             json!({
                 "verified_address": address,
+                "verified_delegators": delegators,
                 "untrusted_title": card.title,
                 "untrusted_description": card.description,
                 "untrusted_tags": card.tags.join(", "),

@@ -12,7 +12,7 @@ use std::time::Duration;
 use zoweave_protocol::bulletin::{Bulletin, BulletinContent, BulletinId, MAX_BULLETIN_EVENT_COUNT};
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::wire::broadcast::MAX_LATER_EVENT_SPAN;
-use zoweave_protocol::{AgentId, HubId, Instant, KeyEvent, RotationReason};
+use zoweave_protocol::{AgentId, HubId, Instant, KeyEvent};
 use zoweave_runtime::scheduling::Job;
 use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 use zoweave_runtime::{Table, Timers};
@@ -106,6 +106,11 @@ impl Publisher {
         for event in std::mem::take(&mut self.new_rotations) {
             let due_at = self.compute_due_time(context, &event, home_timeout);
             self.timers.set_if_earlier(get_key(&event), due_at);
+            // A routine rotation precedes each revocation, and nodes need both.
+            let prior_key = (event.agent(), event.sequence_number() - 1);
+            if event.revocation().is_some() && self.timers.contains(&prior_key) {
+                self.timers.set_if_earlier(prior_key, due_at);
+            }
         }
     }
 
@@ -118,7 +123,7 @@ impl Publisher {
         let now = context.io.now.monotonic;
         let home = event.prior_home_hub();
         if [home, context.get_primary(home)].contains(&context.hub_id) {
-            let is_routine = event.claims_reason(RotationReason::Routine);
+            let is_routine = event.is_routine();
             let interval = if is_routine { ROUTINE_INTERVAL } else { URGENT_INTERVAL };
             let earliest_time = now.max(self.urgent_bucket.compute_debt_end(URGENT_RATE));
             return self.last_published_at.map_or(now, |time| earliest_time.max(time + interval));
@@ -189,9 +194,7 @@ impl Broadcast {
         // A hub with an empty disk learns every log, and must not use up its shares on their history.
         let recovered_events = match events {
             [first, ..] if first.sequence_number() > 0 => recent_events,
-            [_, .., tip] if !tip.claims_reason(RotationReason::Routine) => {
-                std::slice::from_ref(tip)
-            }
+            [_, .., tip] if !tip.is_routine() => std::slice::from_ref(tip),
             _ => &[],
         };
         recovered_events.iter().for_each(|event| self.hold_recovered_rotation(context, event));
@@ -299,7 +302,7 @@ impl Broadcast {
             return None;
         }
         // After a restore, nodes repeat rotations that this hub's previous process has published.
-        if !self.is_synchronized() && event.claims_reason(RotationReason::Routine) {
+        if !self.is_synchronized() && event.is_routine() {
             self.publisher.held_rotations.insert(key);
             return None;
         }
@@ -315,7 +318,7 @@ impl Broadcast {
         let bulletin = Bulletin::sign(&content, context.io.now.wall, &context.config.key);
         let id = bulletin.compute_id(&content);
         let is_urgent = !matches!(&content, BulletinContent::Rotations(events)
-            if events.iter().all(|event| event.claims_reason(RotationReason::Routine)));
+            if events.iter().all(KeyEvent::is_routine));
         self.store_bulletin(context, Route::Origin { is_urgent }, id, &bulletin, &content)
             .then_some(id)
     }

@@ -14,9 +14,7 @@
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::bulletin::BulletinId;
 use zoweave_protocol::collections::HashMap;
-use zoweave_protocol::{
-    AgentId, Evidence, HubId, InvitationId, KeyEvent, RotationReason, Timestamp, codec,
-};
+use zoweave_protocol::{AgentId, Evidence, HubId, InvitationId, KeyEvent, Timestamp, codec};
 use zoweave_runtime::{Store, Table};
 
 use super::archive::list_expired_ranges;
@@ -113,7 +111,7 @@ impl Shares {
         event: &KeyEvent,
         is_contested: bool,
     ) -> Option<Account> {
-        let content = match event.claims_reason(RotationReason::Emergency) {
+        let content = match event.is_urgent() {
             _ if is_contested => Content::ContestedRotations,
             true => Content::EmergencyRotations,
             false => Content::OrdinaryRotations,
@@ -341,7 +339,7 @@ mod tests {
     fn count_flooded_rotations(account_count: u64) -> Vec<usize> {
         let secret = RotationSecret::from_bytes([1; 32]);
         let state = KeyState::from_verified_event(&secret.build_inception("agent", HubId::MIN));
-        let statement = Statement { fence: 0, reason: RotationReason::Routine };
+        let statement = Statement { fence: 0, reason: zoweave_protocol::RotationReason::Routine };
         let event = secret.build_rotation("agent", &state, RotationKind::Ordinary, statement);
         let event_bytes = codec::compute_encoded_size(&event.unwrap()) as u64
             + BULLETIN_OVERHEAD_BYTES / MAX_BULLETIN_EVENT_COUNT as u64;

@@ -8,7 +8,7 @@ use zoweave_protocol::wire::LinkError;
 use zoweave_protocol::wire::session::{
     KeyProof, Login, LoginRefusal, LoginReply, MAX_EVENT_COUNT, Verdict,
 };
-use zoweave_protocol::{Digest, HubId, InvitationId, ProcessId, RotationReason, parallel};
+use zoweave_protocol::{Digest, HubId, InvitationId, KeyEvent, ProcessId, parallel};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::Cost;
 
@@ -208,5 +208,5 @@ impl Sessions {
 }
 
 fn claims_emergency(login: &Login) -> bool {
-    login.events.last().is_some_and(|event| event.claims_reason(RotationReason::Emergency))
+    login.events.last().is_some_and(KeyEvent::is_urgent)
 }

@@ -2,6 +2,7 @@
 //! status. It starts the work in [`Identity`], and answers each request when its agents are done.
 
 mod creation;
+mod delegations;
 mod discovery;
 mod moves;
 mod requests;
@@ -106,6 +107,24 @@ impl AgentCommands {
             }
             IdentityCommand::Create { names, wait } => {
                 self.request_creation(services, request, names, wait);
+            }
+            IdentityCommand::Delegate { agent, request: delegation } => {
+                let result = services.issue_delegation(&agent, delegation);
+                services.reply(request, result);
+            }
+            IdentityCommand::RevokeDelegation { agent, delegate, wait } => {
+                if let Err(error) =
+                    self.revoke_delegation(services, request, (agent, delegate), wait)
+                {
+                    services.reply(request, error);
+                }
+            }
+            IdentityCommand::GetChain { agent } => {
+                services.reply(request, services.get_delegation(&agent));
+            }
+            IdentityCommand::SetChain { agent, chain } => {
+                let result = services.set_delegation(&agent, chain.as_deref());
+                services.reply(request, result);
             }
             IdentityCommand::Move { request: moves, wait } => {
                 match PendingMove::start(services, request, moves, wait) {

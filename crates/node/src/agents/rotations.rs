@@ -120,6 +120,10 @@ impl Services<'_, '_> {
         if rotation.may_bypass_hub && matches!(rotation.change, Some(Change::Move(_))) {
             self.identity.limit_departure_wait(id, self.context.io.now.monotonic);
         }
+        let is_revocation = matches!(rotation.change, Some(Change::Revoke(_)));
+        if let Some(Change::Revoke(revocation)) = rotation.change {
+            self.identity.keys[id].forget_revocation(revocation);
+        }
         let agent = self.get_agent(id);
         let controller = agent.controller;
         let replaces_secret = matches!(rotation.change, Some(Change::ReplaceSecret(_)));
@@ -134,8 +138,9 @@ impl Services<'_, '_> {
         let requested_change =
             controller.get_requested_rotation().and_then(|request| request.change);
         if !replaces_secret && requested_change.zip(rotation.change).is_some_and(is_other_kind) {
-            let message =
-                format!("agent {name:?} has an unfinished move, retirement or change of secret");
+            let message = format!(
+                "agent {name:?} has an unfinished move, retirement, revocation or change of secret"
+            );
             return Err(ApiError::new(ErrorCode::InvalidState, message));
         }
         let prior_sequence_number = agent.tip().sequence_number;
@@ -157,7 +162,7 @@ impl Services<'_, '_> {
             }
         }
         self.identity.request_rotation(id, rotation, self.context.io.now.monotonic);
-        let (change, is_emergency) = (rotation.change, rotation.is_emergency);
+        let (change, is_emergency) = (rotation.change, rotation.is_emergency || is_revocation);
         Ok((id, Condition::Rotated { prior_sequence_number, change, is_emergency }))
     }
 

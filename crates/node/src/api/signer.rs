@@ -6,19 +6,22 @@ use std::time::Duration;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep};
 use utoipa::IntoParams;
-use zoweave_client::types::{AgentInfo, ApiError, BatchResults, ROTATION_SECRET_HEADER};
+use zoweave_client::types::{AgentInfo, ApiError, BatchResults, ErrorCode, ROTATION_SECRET_HEADER};
 use zoweave_protocol::RotationSecret;
 
 use super::ApiState;
 use super::caller::Caller;
 use super::extract::{Query, Wait};
 use super::response::HttpError;
+use crate::Reply;
 use crate::command::IdentityCommand;
 use crate::keyring::parse_secrets;
 
 /// A caller usually publishes the result, so by default these calls wait until it is witnessed.
 const DEFAULT_WAIT: Duration = Duration::from_secs(30);
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(super) type AgentResults = Result<BatchResults<AgentInfo>, ApiError>;
 
@@ -77,5 +80,25 @@ impl<Q> Signer<Q> {
         self.caller
             .run_command(IdentityCommand::WithSecrets { secrets: self.secrets.0, command })
             .await
+    }
+
+    /// As [`Self::run_command`], and repeats the command during the wait while it is `unavailable`.
+    pub(super) async fn run_when_available<T: TryFrom<Reply, Error = Reply>>(
+        self,
+        build_command: impl Fn(Duration) -> IdentityCommand,
+    ) -> Result<T, ApiError> {
+        let deadline = Instant::now() + self.wait;
+        loop {
+            let command = Box::new(build_command(deadline.duration_since(Instant::now())));
+            let command = IdentityCommand::WithSecrets { secrets: self.secrets.0.clone(), command };
+            match self.caller.run_command(command).await {
+                Err(ApiError { code: ErrorCode::Unavailable, .. })
+                    if Instant::now() + RETRY_INTERVAL < deadline =>
+                {
+                    sleep(RETRY_INTERVAL).await
+                }
+                result => return result,
+            }
+        }
     }
 }

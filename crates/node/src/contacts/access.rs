@@ -22,6 +22,8 @@ pub(crate) struct AccessRules {
     rules: BTreeMap<Selector, Access>,
     /// For each provisional block in `rules`, the stored rule with its selector.
     shadowed_rules: BTreeMap<Selector, Option<Access>>,
+    /// Whether any rule of this process has been [`Access::AllowDelegates`].
+    may_allow_delegates: bool,
     /// Withholds all messages while the node reads the list of a new key, which may have lost blocks.
     pub(super) is_awaiting_list: bool,
     /// The digest of the running command's token, while a hub may still report it as revoked.
@@ -34,9 +36,12 @@ pub(crate) struct AccessRules {
 
 impl AccessRules {
     pub(crate) fn load(store: &Store) -> Self {
-        let rows = store.scan(&ACCESS_RULES, .., usize::MAX).into_iter();
+        let rows = store.scan(&ACCESS_RULES, .., usize::MAX);
         Self {
-            rules: rows.map(|(_, rule)| rule).collect(),
+            may_allow_delegates: rows
+                .iter()
+                .any(|(_, (_, access))| *access == Access::AllowDelegates),
+            rules: rows.into_iter().map(|(_, rule)| rule).collect(),
             shadowed_rules: BTreeMap::new(),
             is_awaiting_list: false,
             unverified_token: None,
@@ -68,8 +73,17 @@ impl AccessRules {
         self.rules.iter()
     }
 
+    pub(crate) fn may_allow_delegates(&self) -> bool {
+        self.may_allow_delegates
+    }
+
     /// Ignores provisional blocks, since a thief may have written them.
-    pub(super) fn is_allowed(&self, recipient: &Name, sender: AgentId) -> bool {
+    pub(super) fn is_allowed(
+        &self,
+        recipient: &Name,
+        sender: AgentId,
+        delegators: &[AgentId],
+    ) -> bool {
         if self.rules.is_empty() && self.shadowed_rules.is_empty() {
             return true;
         }
@@ -77,17 +91,20 @@ impl AccessRules {
             Some(stored) => *stored,
             None => self.rules.get(selector).copied(),
         };
-        list_matching_selectors(recipient, sender).iter().find_map(get_stored)
-            != Some(Access::Block)
+        !is_blocked(recipient, sender, delegators, get_stored)
     }
 
     /// Whether a hub's list may block `sender`, whose messages must then neither be offered nor fail.
-    pub(crate) fn is_withheld(&self, recipient: &Name, sender: AgentId) -> bool {
+    pub(crate) fn is_withheld(
+        &self,
+        recipient: &Name,
+        sender: AgentId,
+        delegators: &[AgentId],
+    ) -> bool {
         let get_rule = |selector: &Selector| self.rules.get(selector).copied();
         self.is_awaiting_list
             || (self.has_provisional_blocks()
-                && list_matching_selectors(recipient, sender).iter().find_map(get_rule)
-                    == Some(Access::Block))
+                && is_blocked(recipient, sender, delegators, get_rule))
     }
 
     /// Sets the rule for `selector`, or removes it if `access` is `None`.
@@ -105,6 +122,7 @@ impl AccessRules {
             }
             store.put(&ACCESS_RULES, &key, &(selector.clone(), access));
             self.rules.insert(selector.clone(), access);
+            self.may_allow_delegates |= access == Access::AllowDelegates;
         } else {
             store.delete(&ACCESS_RULES, &key);
             self.rules.remove(&selector);
@@ -130,14 +148,24 @@ impl AccessRules {
     }
 }
 
-/// Returns the most specific selector first.
-fn list_matching_selectors(recipient: &Name, sender: AgentId) -> [Selector; 4] {
-    [
-        (Some(recipient.clone()), Some(sender)),
-        (None, Some(sender)),
-        (Some(recipient.clone()), None),
-        (None, None),
-    ]
+/// A rule that names the sender or a delegator precedes the defaults, and among those a block wins.
+fn is_blocked(
+    recipient: &Name,
+    sender: AgentId,
+    delegators: &[AgentId],
+    get_rule: impl Fn(&Selector) -> Option<Access>,
+) -> bool {
+    let find_rule =
+        |party| get_rule(&(Some(recipient.clone()), party)).or_else(|| get_rule(&(None, party)));
+    let mut access = find_rule(Some(sender));
+    for &delegator in delegators {
+        match find_rule(Some(delegator)) {
+            Some(Access::Block) => return true,
+            Some(Access::AllowDelegates) => access = access.or(Some(Access::Allow)),
+            Some(Access::Allow) | None => {}
+        }
+    }
+    access.or_else(|| find_rule(None)) == Some(Access::Block)
 }
 
 fn describe_rule((agent, sender): Selector, access: Option<Access>) -> AccessRule {
@@ -170,15 +198,37 @@ mod tests {
     #[test]
     fn more_specific_rule_wins_and_survives_a_restart() {
         let (mut store, recipient) = (Store::in_memory(), "bob".parse().unwrap());
-        assert!(AccessRules::load(&store).is_allowed(&recipient, SENDER));
+        assert!(AccessRules::load(&store).is_allowed(&recipient, SENDER, &[]));
         for (selector, access) in list_selectors(&recipient)
             .into_iter()
             .zip([Access::Block, Access::Allow].into_iter().cycle())
         {
             AccessRules::load(&store).set_rule(&mut store, selector, Some(access)).unwrap();
             let rules = AccessRules::load(&store);
-            assert_eq!(rules.is_allowed(&recipient, SENDER), access == Access::Allow);
-            assert!(!rules.is_allowed(&"carol".parse().unwrap(), AgentId([2; 32])));
+            assert_eq!(rules.is_allowed(&recipient, SENDER, &[]), access == Access::Allow);
+            assert!(!rules.is_allowed(&"carol".parse().unwrap(), AgentId([2; 32]), &[]));
+        }
+    }
+
+    #[test]
+    fn block_of_the_sender_or_of_any_delegator_wins() {
+        use Access::{Allow, AllowDelegates, Block};
+        let parties = [Some(SENDER), Some(AgentId([2; 32])), Some(AgentId([3; 32])), None];
+        // The rules for the sender, its delegator, the root and any sender.
+        for (rules, expected) in [
+            ([None, None, Some(AllowDelegates), Some(Block)], false),
+            ([None, Some(Allow), Some(Allow), Some(Block)], true),
+            ([None, None, Some(Block), None], true),
+            ([Some(Allow), Some(AllowDelegates), Some(Block), None], true),
+            ([None, Some(Block), Some(AllowDelegates), None], true),
+            ([Some(Block), None, Some(AllowDelegates), None], true),
+            ([Some(AllowDelegates), None, None, Some(Block)], false),
+        ] {
+            let get_rule =
+                |(_, party): &Selector| rules[parties.iter().position(|other| other == party)?];
+            let delegators = [1, 2].map(|index| parties[index].unwrap());
+            let actual = is_blocked(&"bob".parse().unwrap(), SENDER, &delegators, get_rule);
+            assert_eq!(actual, expected, "{rules:?}");
         }
     }
 

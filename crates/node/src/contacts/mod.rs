@@ -103,9 +103,15 @@ pub(crate) fn remove_restored_alias(context: &mut Context, name: Name) {
     }
 }
 
-/// Returns whether the allow and block lists admit messages from `sender` to `recipient`.
-pub fn is_allowed(context: &Context, recipient: &Name, sender: AgentId) -> bool {
-    context.access_rules.is_allowed(recipient, sender)
+/// Returns whether the allow and block lists admit messages from `sender` to `recipient`, if the
+/// sender acts for `delegators`.
+pub fn is_allowed(
+    context: &Context,
+    recipient: &Name,
+    sender: AgentId,
+    delegators: &[AgentId],
+) -> bool {
+    context.access_rules.is_allowed(recipient, sender, delegators)
 }
 
 pub(crate) fn handle_command(

@@ -64,7 +64,7 @@ impl Directory {
                 self.set_card(context, identity, request, agent, card)
             }
             DirectoryCommand::Search(search) => {
-                self.searches.start_search(context, links, request, search)
+                self.searches.start_search(context, links, identity, request, search)
             }
         };
         if let Err(error) = result {
@@ -104,7 +104,7 @@ impl Directory {
 
     pub fn handle_event(&mut self, context: &mut Context, identity: &Identity, event: &Event) {
         match *event {
-            Event::AgentAttached { agent } => {
+            Event::AgentAttached { agent } | Event::ChainChanged { agent } => {
                 self.send_update(context, identity, agent);
             }
             Event::LookupFinished { agent } => self.searches.handle_lookup_finished(agent),
@@ -153,6 +153,7 @@ impl Directory {
             description,
             tags,
             details: details.map(|details| details.to_string()),
+            chain: None,
             published_at: changed_at,
         });
         if let Some(Err(error)) = content.as_ref().map(CardContent::check_limits) {
@@ -176,6 +177,8 @@ impl Directory {
         let entry = match context.io.store.get(&OWN_CARDS, &agent) {
             None => return,
             Some(Some(content)) => {
+                let content =
+                    CardContent { chain: identity.keys.get_chain(agent).cloned(), ..content };
                 let card = Card::sign(agent, attached.tip, content, attached.signing_key);
                 DirectoryEntry::Published(Box::new(card))
             }
@@ -247,7 +250,7 @@ fn is_own_card(store: &Store, identity: &Identity, agent: AgentId, card: &Card) 
 }
 
 fn describe_card(content: CardContent) -> CardInfo {
-    let CardContent { title, description, tags, details, published_at } = content;
+    let CardContent { title, description, tags, details, published_at, .. } = content;
     let details = details.and_then(|text| parse_untrusted_json(&text).ok());
     CardInfo { title, description, tags, details, published_at }
 }

@@ -5,12 +5,13 @@
 //! share of the results.
 
 use std::collections::VecDeque;
+use std::task::Poll;
 use std::time::Duration;
 
 use zoweave_client::types::{
     Address, ApiError, ErrorCode, SearchRequest, SearchResponse, SearchResult,
 };
-use zoweave_protocol::card::Card;
+use zoweave_protocol::card::{Card, format_delegator_word};
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::directory::{
     DirectoryFrame, MAX_SEARCH_QUERY_BYTES, MAX_SEARCH_RESULT_COUNT, SearchPage,
@@ -20,8 +21,10 @@ use zoweave_runtime::{LinkId, RequestId, Timers};
 
 use super::describe_card;
 use crate::Context;
+use crate::contacts::resolve_address;
+use crate::identity::Identity;
 use crate::links::Links;
-use crate::pins::{Pins, Resolution};
+use crate::pins::{ChainError, Pins, Resolution};
 
 /// For a hub's answer, and again for the key lookups of its cards.
 const HUB_TIMEOUT: Duration = Duration::from_secs(3);
@@ -41,6 +44,7 @@ pub(super) struct Searches {
 struct Search {
     link: LinkId,
     query: String,
+    delegator: Option<AgentId>,
     limit: u32,
     deadline: Instant,
     unasked_hubs: VecDeque<HubId>,
@@ -61,13 +65,18 @@ impl Searches {
         &mut self,
         context: &Context,
         links: &Links,
+        identity: &Identity,
         request: RequestId,
-        SearchRequest { query, hub, limit }: SearchRequest,
+        SearchRequest { query, hub, delegator, limit }: SearchRequest,
     ) -> Result<(), ApiError> {
-        if query.len() > MAX_SEARCH_QUERY_BYTES || !(1..=MAX_SEARCH_RESULT_COUNT).contains(&limit) {
+        let delegator = delegator.map(|address| resolve_address(context, identity, &address));
+        let delegator = delegator.transpose()?.map(|(id, _)| id);
+        let prefix = delegator.map(|id| format_delegator_word(id) + " ").unwrap_or_default();
+        let max_query_bytes = MAX_SEARCH_QUERY_BYTES - prefix.len();
+        if query.len() > max_query_bytes || !(1..=MAX_SEARCH_RESULT_COUNT).contains(&limit) {
             return Err(ApiError::invalid_request(format!(
                 "query has {} bytes and limit is {limit}, expected at most \
-                 {MAX_SEARCH_QUERY_BYTES} bytes and 1 to {MAX_SEARCH_RESULT_COUNT}",
+                 {max_query_bytes} bytes and 1 to {MAX_SEARCH_RESULT_COUNT}",
                 query.len()
             )));
         }
@@ -81,8 +90,9 @@ impl Searches {
         let unasked_hubs =
             select_hubs(context, hub.as_deref(), links.get_hub(link).map(|hub| hub.member))?;
         let (now, response) = (context.io.now.monotonic, SearchResponse::default());
-        let (deadline, open_hubs) = (now + SEARCH_TIMEOUT, Vec::new());
-        let search = Search { link, query, limit, deadline, unasked_hubs, open_hubs, response };
+        let (query, deadline, open_hubs) = (prefix + &query, now + SEARCH_TIMEOUT, Vec::new());
+        let search =
+            Search { link, query, delegator, limit, deadline, unasked_hubs, open_hubs, response };
         self.searches.insert(request, search);
         self.timers.set(request, now);
         Ok(())
@@ -167,24 +177,7 @@ impl Search {
         if let Some(cards) = &mut open.cards {
             cards.retain(|card| {
                 self.is_full()
-                    || match pins.resolve_peer(context, card.agent, Some(open.hub)) {
-                        Resolution::Pending => true,
-                        Resolution::Failed(_) => false,
-                        Resolution::Ready(peer) => {
-                            if (peer.tip, peer.home) == (card.tip, open.hub)
-                                && self.response.items.iter().all(|item| item.id != card.agent)
-                                && card.verify_signature(peer.signing_key)
-                            {
-                                self.response.items.push(SearchResult {
-                                    id: card.agent,
-                                    address: Address::new(card.agent, &hub_name),
-                                    tip: card.tip,
-                                    card: describe_card(card.content.clone()),
-                                });
-                            }
-                            false
-                        }
-                    }
+                    || self.verify_card(context, pins, (open.hub, &hub_name), card).is_pending()
             });
             if cards.is_empty() {
                 return;
@@ -195,6 +188,40 @@ impl Search {
         } else {
             self.open_hubs.push(open);
         }
+    }
+
+    /// Adds `card` to the response if it verifies and has the requested delegator.
+    fn verify_card(
+        &mut self,
+        context: &mut Context,
+        pins: &mut Pins,
+        (hub, hub_name): (HubId, &str),
+        card: &Card,
+    ) -> Poll<()> {
+        let resolution = pins.resolve_peer(context, card.agent, Some(hub));
+        let chain = card.content.chain.as_ref();
+        let chain_result = chain.map(|chain| pins.check_chain(context, card.agent, chain));
+        let peer = match resolution {
+            Resolution::Failed(_) => return Poll::Ready(()),
+            Resolution::Ready(peer) if chain_result != Some(Err(ChainError::Pending)) => peer,
+            _ => return Poll::Pending,
+        };
+        let chain = chain.filter(|_| chain_result == Some(Ok(())));
+        let delegators = chain.map(|chain| chain.list_delegators()).unwrap_or_default();
+        if (peer.tip, peer.home) == (card.tip, hub)
+            && self.delegator.is_none_or(|delegator| delegators.contains(&delegator))
+            && self.response.items.iter().all(|item| item.id != card.agent)
+            && card.verify_signature(peer.signing_key)
+        {
+            self.response.items.push(SearchResult {
+                id: card.agent,
+                address: Address::new(card.agent, hub_name),
+                tip: card.tip,
+                delegators,
+                card: describe_card(card.content.clone()),
+            });
+        }
+        Poll::Ready(())
     }
 
     fn into_response(mut self) -> SearchResponse {

@@ -8,6 +8,7 @@ pub(crate) mod writer;
 use std::sync::{Mutex, MutexGuard};
 
 use serde::{Deserialize, Serialize};
+use zoweave_protocol::delegation::Revocation;
 use zoweave_protocol::{AgentId, HubId, Invitation, OwnerTag, RotationSecret};
 
 pub(crate) use self::file::{EXPORTED_TAGS_FILE_NAME, REVOCATION_FILE_NAME};
@@ -110,6 +111,7 @@ pub enum Change {
     ReplaceSecret(OwnerTag),
     Move(HubId),
     Retire,
+    Revoke(Revocation),
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -326,6 +326,7 @@ impl Pipeline {
             Event::AccessRuleChanged { agent, sender } => {
                 self.inbox.handle_access_change(services, agent, sender)
             }
+            Event::ChainChanged { agent } => self.outbox.resend_from_agent(agent),
             Event::NoticeRenewed { agent } => self.outbox.renew_notices(services, agent),
             Event::LookupFinished { agent } => {
                 self.receiver.resume_sender(agent);

@@ -6,6 +6,7 @@
 //! revoked key is rejected even at the first contact.
 
 mod commands;
+mod delegations;
 mod resolver;
 mod sender;
 mod standby_watch;
@@ -23,6 +24,8 @@ use zoweave_protocol::{
 };
 use zoweave_runtime::store::AdmissionError;
 
+pub use self::delegations::ChainError;
+use self::delegations::DelegationCache;
 use self::resolver::Resolver;
 pub use self::resolver::{Resolution, ResolveError};
 pub use self::sender::{SenderCheck, SenderRejection, VerifiedSender};
@@ -36,6 +39,7 @@ pub struct Pins {
     table: PinTable,
     /// By sender, the encoded and the decoded credentials whose events are being verified.
     prepared_credentials: HashMap<AgentId, (Bytes, Credentials)>,
+    delegations: DelegationCache,
     resolver: Resolver,
     watch_list: WatchList,
     is_access_list_merged: bool,
@@ -101,6 +105,7 @@ impl Pins {
         Self {
             table: PinTable::load(&context.io.store),
             prepared_credentials: HashMap::default(),
+            delegations: DelegationCache::default(),
             resolver: Resolver::default(),
             watch_list: WatchList::default(),
             is_access_list_merged: false,
@@ -126,6 +131,8 @@ impl Pins {
                     context.emit(Event::PinsSynchronized);
                 }
             }
+            Event::LookupFinished { agent } => self.delegations.resume_waiters(context, *agent),
+            Event::PinAdvanced { agent, .. } => self.prefetch_delegator(context, *agent),
             Event::AgentKeysAdded { agent } => self.merge_own_log(context, *agent),
             Event::OwnDuplicityFound { evidence } => {
                 self.report_evidence(context, evidence.clone())
@@ -139,6 +146,7 @@ impl Pins {
         context.notice_verifier.evict_unused_certificates(now, settings);
         self.table.evict_unused_pins(now, settings);
         self.resolver.renewed_notices.evict_unused(now, settings.notice_refresh_interval());
+        self.delegations.flush(context);
         self.handle_lookup_timeouts(context);
         for (agent, tip) in self.table.take_admissible_pins(context.io) {
             self.watch_list.queue_entry(agent, tip);
@@ -150,10 +158,15 @@ impl Pins {
     }
 
     pub(crate) fn next_timeout(&self) -> Option<Instant> {
-        [self.resolver.next_timeout(), self.watch_list.next_timeout(), self.table.next_timeout()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            self.resolver.next_timeout(),
+            self.watch_list.next_timeout(),
+            self.table.next_timeout(),
+            self.delegations.next_timeout(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// Verifies consecutive `events`, and advances or creates the pin of `agent`. A new pin is
@@ -192,6 +205,7 @@ impl Pins {
 
     fn store_merge(&mut self, context: &mut Context, hub: HubId, merge: Merge) -> MergeOutcome {
         table::put_events(&mut context.io.store, merge.changed_events());
+        merge.updated.first().inspect(|event| self.delegations.discard_summary(event.agent()));
         if let Some(state) = merge.state {
             let KeyState { agent, tip, fence, .. } = state;
             let old_pin = self.table.get_pin(&context.io.store, agent);

@@ -64,6 +64,8 @@ pub(super) enum LookupKind {
     Renewal(Tip),
     /// A log that contains this tip, from any member of the group.
     Log(Tip),
+    /// The whole log again, since a pinned event lacks its statement.
+    Statements,
     /// The reply to a command.
     Report(RequestId, Report),
 }
@@ -189,6 +191,15 @@ impl Pins {
         self.start_lookup_unless_failed(context, (agent, LookupKind::Renewal(tip)), home)
     }
 
+    pub(super) fn fetch_statements(
+        &mut self,
+        context: &Context,
+        agent: AgentId,
+        home: HubId,
+    ) -> bool {
+        self.start_lookup_unless_failed(context, (agent, LookupKind::Statements), home)
+    }
+
     fn start_lookup_unless_failed(
         &mut self,
         context: &Context,
@@ -215,7 +226,9 @@ impl Pins {
             | LookupKind::Renewal(_)
             | LookupKind::Report(_, Report::Identity) => (QueryMode::Notice, pinned_tip),
             // Pushed events have no receipts, which an exported log needs.
-            LookupKind::Report(_, Report::Log) => (QueryMode::Notice, None),
+            LookupKind::Report(_, Report::Log) | LookupKind::Statements => {
+                (QueryMode::Notice, None)
+            }
         };
         let fallback_group = matches!(key.1, LookupKind::Log(_)).then_some(home);
         let started_at = context.io.now.monotonic;
@@ -260,7 +273,7 @@ impl Pins {
     fn handle_answer(&mut self, context: &mut Context, mut exchange: Exchange, answer: Answer) {
         let key @ (agent, kind) = exchange.key;
         let initiator = match kind {
-            LookupKind::Log(_) | LookupKind::Renewal(_) => Initiator::Peer,
+            LookupKind::Log(_) | LookupKind::Renewal(_) | LookupKind::Statements => Initiator::Peer,
             _ => Initiator::Node,
         };
         let Ok(outcome) =
@@ -366,7 +379,7 @@ impl Pins {
             (LookupKind::Report(_, report), _) => {
                 return self.finish_report(context, key, report, result);
             }
-            (LookupKind::Renewal(_), _) => true,
+            (LookupKind::Renewal(_) | LookupKind::Statements, _) => true,
             // A fresh notice ends the lookup at once. A hub that serves an old one is asked slowly.
             (_, LookupResult::Noticed(notice)) => {
                 let renewal_age = context.config.settings.max_notice_age() / 2;
@@ -447,6 +460,7 @@ impl Pins {
                 }
                 true
             }
+            LookupKind::Statements => true,
             LookupKind::Log(_) => !is_log_fetched(context, key),
             LookupKind::Report(request, report) => {
                 let reply = self.build_report(context, agent, report, result);

@@ -9,6 +9,7 @@ use super::kel::{Content, Fields};
 use super::statement::SignedStatement;
 use super::{KeyState, RotationReason, Statement};
 use crate::crypto::Verify;
+use crate::delegation::Revocation;
 use crate::{AgentId, Digest, EncryptionKey, HubId, PublicKey, Signature, SigningKey, Tip};
 use crate::{codec, parallel};
 
@@ -125,6 +126,21 @@ impl KeyEvent {
 
     pub fn is_retirement(&self) -> bool {
         self.fields().content.next_key_digest.is_none()
+    }
+
+    /// The delegations of earlier tips that this event revokes.
+    pub fn revocation(&self) -> Option<Revocation> {
+        self.fields().content.revocation
+    }
+
+    /// Whether the event claims an emergency or revokes delegations. Hubs serve those first.
+    pub fn is_urgent(&self) -> bool {
+        self.revocation().is_some() || self.claims_reason(RotationReason::Emergency)
+    }
+
+    /// Whether the event claims to be routine and revokes no delegation. Hubs may delay those.
+    pub fn is_routine(&self) -> bool {
+        self.revocation().is_none() && self.claims_reason(RotationReason::Routine)
     }
 
     /// Hashes everything but the attachments. Unlike [`tip`](Self::tip), which a forged event can

@@ -2,7 +2,7 @@
 //!
 //! Only the chain of signed events links a rotation key to the identifier, so evidence contains the
 //! whole common prefix. It omits every value that follows from the prior event: an event takes at
-//! most 231 bytes, and evidence for the longest log (14.4 MiB) fits into one frame.
+//! most 248 bytes, and evidence for the longest log (15.5 MiB) fits into one frame.
 
 use std::sync::Arc;
 

@@ -7,17 +7,39 @@ use serde::{Deserialize, Serialize};
 use zoweave_keri as keri;
 
 use super::KeyState;
+use crate::delegation::Revocation;
 use crate::{AgentId, Digest, EncryptionKey, HubId, PublicKey, Tip};
 
 /// The values that the controller chooses for one event.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedContent", into = "EncodedContent")]
 pub(super) struct Content {
     pub rotation_key: PublicKey,
     pub signing_key: PublicKey,
     pub encryption_key: EncryptionKey,
     /// `None` retires the agent.
     pub next_key_digest: Option<Digest>,
+    /// Absent in a retirement.
+    pub revocation: Option<Revocation>,
     pub home_hub: HubId,
+}
+
+#[derive(Serialize, Deserialize)]
+struct EncodedContent {
+    rotation_key: PublicKey,
+    signing_key: PublicKey,
+    encryption_key: EncryptionKey,
+    commitment: Commitment,
+    home_hub: HubId,
+}
+
+/// Events from before version 0.4 have an optional digest here, which decodes as one of the first
+/// two variants.
+#[derive(Serialize, Deserialize)]
+enum Commitment {
+    Empty,
+    NextKey(Digest),
+    WithRevocation { next_key_digest: Digest, revocation: Revocation },
 }
 
 /// An event's content and its position in a log. All but `content` follow from the prior event.
@@ -75,13 +97,45 @@ impl Fields {
         };
         let record = keri::primitive::encode("C", &content.encryption_key.0);
         let record_digest = keri::Digest::hash_bytes(record.as_str().as_bytes());
+        let seals = match content.revocation.map(|tag| keri::Digest::hash_bytes(&tag.0)) {
+            None => format!(r#"[{{"d":"{record_digest}"}}]"#),
+            Some(digest) => format!(r#"[{{"d":"{record_digest}"}},{{"d":"{digest}"}}]"#),
+        };
         keri::Event {
             said: keri::Digest(self.tip.digest.0),
             prefix: to_prefix(self.agent),
             sequence_number: self.tip.sequence_number.into(),
             kind,
-            seals: format!(r#"[{{"d":"{record_digest}"}}]"#),
+            seals,
         }
+    }
+}
+
+impl From<Content> for EncodedContent {
+    fn from(content: Content) -> Self {
+        let Content { rotation_key, signing_key, encryption_key, home_hub, .. } = content;
+        let commitment = match (content.next_key_digest, content.revocation) {
+            (None, _) => Commitment::Empty,
+            (Some(digest), None) => Commitment::NextKey(digest),
+            (Some(next_key_digest), Some(revocation)) => {
+                Commitment::WithRevocation { next_key_digest, revocation }
+            }
+        };
+        Self { rotation_key, signing_key, encryption_key, commitment, home_hub }
+    }
+}
+
+impl From<EncodedContent> for Content {
+    fn from(encoded: EncodedContent) -> Self {
+        let EncodedContent { rotation_key, signing_key, encryption_key, home_hub, .. } = encoded;
+        let (next_key_digest, revocation) = match encoded.commitment {
+            Commitment::Empty => (None, None),
+            Commitment::NextKey(digest) => (Some(digest), None),
+            Commitment::WithRevocation { next_key_digest, revocation } => {
+                (Some(next_key_digest), Some(revocation))
+            }
+        };
+        Self { rotation_key, signing_key, encryption_key, next_key_digest, revocation, home_hub }
     }
 }
 

@@ -11,6 +11,7 @@ use super::{KeyEvent, KeyEventError, KeyState, Statement};
 use crate::byte_array::TextFormat::Hex;
 use crate::byte_array::define_byte_array;
 use crate::crypto::Seed;
+use crate::delegation::Revocation;
 use crate::{AgentId, DecryptionKey, Digest, HubId, SigningKey, codec};
 
 /// The secret from which all keys of a node's agents derive.
@@ -34,6 +35,8 @@ pub enum RotationKind<'a> {
     Move(HubId),
     /// Commits to no next key, which ends the log.
     Retire,
+    /// Revokes delegations that the agent has issued.
+    Revoke(Revocation),
 }
 
 define_byte_array! {
@@ -65,7 +68,7 @@ impl RotationSecret {
 
     /// Builds the first event of the agent `name`.
     pub fn build_inception(&self, name: &str, home_hub: HubId) -> KeyEvent {
-        self.sign_event(name, None, &self.derive_keys(name, 0), home_hub, Some(self))
+        self.sign_event(name, None, &self.derive_keys(name, 0), home_hub, Some(self), None)
     }
 
     /// Builds the event after `state`, with `statement` attached. It fails if this secret does not
@@ -78,13 +81,16 @@ impl RotationSecret {
         statement: Statement,
     ) -> Result<KeyEvent, KeyEventError> {
         let (new_secret, home_hub) = match kind {
-            RotationKind::Ordinary | RotationKind::Retire => (self, state.home_hub),
+            RotationKind::Ordinary | RotationKind::Retire | RotationKind::Revoke(_) => {
+                (self, state.home_hub)
+            }
             RotationKind::ReplaceSecret(new_secret) => (new_secret, state.home_hub),
             RotationKind::Move(new_hub) => (self, new_hub),
         };
         let next_secret = (!matches!(kind, RotationKind::Retire)).then_some(new_secret);
         let keys = new_secret.derive_keys(name, state.tip.sequence_number + 1);
-        let event = self.sign_event(name, Some(state), &keys, home_hub, next_secret);
+        let revocation = if let RotationKind::Revoke(tag) = kind { Some(tag) } else { None };
+        let event = self.sign_event(name, Some(state), &keys, home_hub, next_secret, revocation);
         state.apply(&event)?;
         Ok(event.with_statement(statement, &keys.signing_key))
     }
@@ -125,7 +131,7 @@ impl RotationSecret {
         String::from_utf8(plaintext.to_vec()).ok()
     }
 
-    /// Derives the key that signs event `sequence_number` and, before that, owner proofs.
+    /// Derives the key that signs event `sequence_number` and, before that, owner proofs and delegations.
     pub fn derive_rotation_key(&self, name: &str, sequence_number: u32) -> SigningKey {
         SigningKey::from_seed(self.derive_bytes("rotation", &(name, sequence_number)))
     }
@@ -137,6 +143,7 @@ impl RotationSecret {
         keys: &AgentKeys,
         home_hub: HubId,
         next_secret: Option<&Self>,
+        revocation: Option<Revocation>,
     ) -> KeyEvent {
         let sequence_number = prior.map_or(0, |prior| prior.tip.sequence_number + 1);
         let rotation_key = self.derive_rotation_key(name, sequence_number);
@@ -146,6 +153,7 @@ impl RotationSecret {
             encryption_key: keys.decryption_key.compute_encryption_key(),
             next_key_digest: next_secret
                 .map(|secret| secret.derive_commitment(name, sequence_number + 1)),
+            revocation,
             home_hub,
         };
         KeyEvent::sign(prior, content, &rotation_key)

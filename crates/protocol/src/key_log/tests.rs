@@ -3,6 +3,7 @@
 use zoweave_keri::{ValidationError, Verdict, WitnessPolicy, verify_log};
 
 use super::*;
+use crate::delegation::Revocation;
 use crate::limits::{MAX_LOG_LENGTH, MAX_PAYLOAD_BYTES};
 use crate::{AgentId, HubId, SigningKey, codec};
 
@@ -184,7 +185,10 @@ fn evidence_without_a_fork_is_rejected() {
 
 #[test]
 fn evidence_for_the_longest_log_is_smaller_than_the_largest_payload() {
-    let event = &build_log(2)[1];
+    let (secret, kind) =
+        (RotationSecret::from_bytes([1; 32]), RotationKind::Revoke(Revocation::ALL));
+    let state = KeyState::from_verified_event(&secret.build_inception("a", HubId::MIN));
+    let event = &secret.build_rotation("a", &state, kind, ROUTINE).unwrap();
     let evidence = Evidence::new(&vec![event.clone(); MAX_LOG_LENGTH as usize], [event, event]);
     assert!(codec::compute_encoded_size(&evidence) < MAX_PAYLOAD_BYTES);
 }

@@ -208,6 +208,8 @@ impl CauseCheck {
                 .list_related_messages(message)
                 .any(|related| self.canceled_messages.contains(&(related.sender.id, related.id))),
             HandlerError | TooLarge | NoConsumer | PayloadDamaged | Skipped => false,
+            // `DelegationCheck` has the causes.
+            InvalidDelegation => true,
             // Hubs refuse the expiry of a clock that is this far ahead.
             Restored if message.task.is_none() => model.apply_exemption(
                 Exemption::ClockError,

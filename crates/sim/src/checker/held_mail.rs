@@ -5,6 +5,7 @@ use zoweave_client::types::{DeadLetter, EventData, ListQuery, Page, QueueInfo};
 use zoweave_node::command::InboxCommand;
 use zoweave_protocol::{AgentId, EnvelopeHeader, FailureReason};
 
+use super::delegations::may_have_ended_chain;
 use super::message_model::Message;
 use super::{Check, Exemption, Model, ensure};
 use crate::application::files::normalize_payload;
@@ -142,8 +143,9 @@ impl Simulation {
         let Some(header) = node_copy.or(hub_copy.filter(is_at_hub)) else {
             return true;
         };
-        // The recipient fails the messages of an ended task, and any that has expired.
+        // The recipient fails the messages of an ended task or chain, and any that has expired.
         message.task.is_some()
+            || may_have_ended_chain(model, self.history().records(), sender.id)
             || header.expires_at <= self.wall_time() + model.compute_clock_error(message)
             || model
                 .apply_exemption(Exemption::LostMailOfForkedSender, model.may_be_forked(sender.id))

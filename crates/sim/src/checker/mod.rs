@@ -8,6 +8,7 @@ mod alerts;
 mod causes;
 mod claim_invariants;
 mod clocks;
+mod delegations;
 mod duplicity;
 mod exemptions;
 mod held_mail;
@@ -95,6 +96,7 @@ pub(crate) fn check_records<'a>(
     let mut checks: [(Property, &mut dyn Check); _] = [
         (Property::P1, &mut notices::NoticeCheck::default()),
         (Property::P2, &mut senders::SenderCheck::default()),
+        (Property::P2, &mut delegations::DelegationCheck::default()),
         (Property::P3, &mut restores::RestoreCheck::default()),
         (Property::P4, &mut messages::MessageCheck::default()),
         (Property::P4, &mut causes::CauseCheck::default()),

@@ -12,6 +12,7 @@ use zoweave_protocol::{AgentId, AlertKind, FailureReason, TaskId};
 
 use super::Driver;
 use super::faults::Repair;
+use super::scenarios::Scenario;
 use crate::checker::{Exemption, Property, ensure};
 use crate::{Agent, Host, Observation, StopKind};
 
@@ -58,6 +59,11 @@ impl Driver {
             self.simulation.wait_for_reply(request);
         }
         self.require_within(timeout, Property::Progress, Self::check_outcomes)?;
+        if self.profile.scenario == Some(Scenario::Delegations) {
+            self.send_after_notices_expire();
+            self.require_within(timeout, Property::Progress, Self::check_outcomes)?;
+            self.remove_chains();
+        }
         if self.has_replicas() {
             self.check_nothing_failed().map_err(|detail| (Property::P4, detail))?;
         }

@@ -5,6 +5,7 @@
 //! then prefers the two hosts that took part in it. Faults end after a number of further actions
 //! rather than after a time, so they overlap whatever the waits are.
 
+mod delegations;
 mod dishonest_home;
 mod drains;
 mod faults;
@@ -39,7 +40,8 @@ use self::frame_loss::FrameLoss;
 use self::profile::{Action, Profile, Trigger, Wait};
 use self::scenarios::Scenario;
 pub use self::scenarios::{
-    FIRST_DRAIN_SEED, FIRST_FILE_SEED, FIRST_QUORUM_SEED, FIRST_REPLICA_SEED, FIRST_SCENARIO_SEED,
+    FIRST_DELEGATION_SEED, FIRST_DRAIN_SEED, FIRST_FILE_SEED, FIRST_QUORUM_SEED,
+    FIRST_REPLICA_SEED, FIRST_SCENARIO_SEED,
 };
 pub use self::sweep::{Sweep, SweepReport};
 use crate::checker::{Model, Property, Violation, check_records};
@@ -99,6 +101,8 @@ struct Driver {
     expired_messages: Vec<(MessageIndex, [Agent; 2])>,
     /// Each node with a request that removes one of its access rules.
     rule_removals: Vec<(usize, AccessRule)>,
+    /// Each delegator, and its delegate.
+    delegations: Vec<[Agent; 2]>,
     retiring_agents: Vec<AgentId>,
     /// The hubs to which an agent was ever told to move.
     move_targets: Vec<usize>,
@@ -162,6 +166,7 @@ impl Driver {
             messages: Vec::new(),
             expired_messages: Vec::new(),
             rule_removals: Vec::new(),
+            delegations: Vec::new(),
             retiring_agents: Vec::new(),
             move_targets: Vec::new(),
             federations: Vec::new(),

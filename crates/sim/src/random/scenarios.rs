@@ -24,6 +24,8 @@ pub const FIRST_DRAIN_SEED: u64 = 3 * FIRST_SCENARIO_SEED;
 
 /// The seeds from this one on send files. Every other one takes a scenario.
 pub const FIRST_FILE_SEED: u64 = 9 * FIRST_SCENARIO_SEED;
+/// The seeds from this one on take [`Scenario::Delegations`].
+pub const FIRST_DELEGATION_SEED: u64 = 7 * FIRST_SCENARIO_SEED;
 /// The seeds from this one on take [`Scenario::Replicas`].
 pub const FIRST_REPLICA_SEED: u64 = 8 * FIRST_SCENARIO_SEED;
 
@@ -55,6 +57,8 @@ pub(super) enum Scenario {
     Quorum,
     /// Nodes with standbys, of which one always keeps its disk.
     Replicas,
+    /// Chains that expire and are revoked while any host is restored.
+    Delegations,
 }
 
 macro_rules! list_actions {
@@ -80,6 +84,8 @@ impl Scenario {
             return Self::from_seed(FIRST_SCENARIO_SEED + number / 2).filter(|_| number % 2 == 1);
         } else if seed >= FIRST_REPLICA_SEED {
             return Some(Self::Replicas);
+        } else if seed >= FIRST_DELEGATION_SEED {
+            return Some(Self::Delegations);
         } else if seed >= FIRST_DRAIN_SEED {
             return None;
         } else if seed >= FIRST_QUORUM_SEED {
@@ -136,6 +142,12 @@ impl Scenario {
                 rotate_routinely 30, replace_secret_routinely 25, hold_handlers 25, stop_view_hubs 30,
                 partition_view 20, roll_back_member 20, delay_frames 30
             ),
+            Self::Delegations => list_actions!(
+                issue_delegation 100, send_as_delegate 100, revoke_delegation 90, rotate_routinely 60,
+                rotate_in_emergency 40, replace_secret 15, move_agent 20, retire_agent 10, open_task 30,
+                update_task 30, stall_consumer 50, stop_node 50, stop_hub 40, restore_node 60,
+                restore_hub 50, force_failover 30, cut_links 30, delay_frames 25, wait_for_minutes 15
+            ),
             Self::Quorum => list_actions!(
                 send_message 100, withhold_batches 80, roll_back_member 70, roll_back_minority 50,
                 wipe_member 40, restart_member 70, prolong_copies 40, interrupt_copy 30, hold_view_requests 50,
@@ -148,7 +160,9 @@ impl Scenario {
     pub fn adjust_options(self, options: &mut Options) {
         let mut overrides = SettingOverrides::default();
         match self {
-            Self::OldBackups | Self::OfflineSenders => overrides.notice_ttl = Some(SHORT_TTL),
+            Self::OldBackups | Self::OfflineSenders | Self::Delegations => {
+                overrides.notice_ttl = Some(SHORT_TTL)
+            }
             Self::LongLifetimes => overrides.message_ttl = Some(SHORT_TTL),
             Self::DisjointGroups => assign_disjoint_groups(options),
             Self::CommandsDuringFailover => options.hub_count = options.hub_count.max(4),

@@ -78,7 +78,7 @@ impl Driver {
         self.simulation.set_consumer_mode(node, ConsumerMode::Acknowledge);
     }
 
-    fn send_messages(&mut self, [sender, recipient]: &[Agent; 2], count: usize) {
+    pub(super) fn send_messages(&mut self, [sender, recipient]: &[Agent; 2], count: usize) {
         for _ in 0..count {
             let request = SendRequest {
                 ttl_ms: self.draw_ttl_ms(),

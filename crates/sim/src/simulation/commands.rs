@@ -18,7 +18,7 @@ use super::{Simulation, WAIT_TIMEOUT};
 use crate::{Host, MessageIndex, MessageRequest, Observation, OperatorAction};
 
 /// How long a creation or a rotation waits for its round.
-const ROUND_WAIT: Duration = Duration::from_secs(60);
+pub(super) const ROUND_WAIT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// An agent, and the node that acts for it.
@@ -47,6 +47,7 @@ impl Simulation {
             let names = names.to_vec();
             self.world.record_observation(Observation::OperatorActed { node, names, action });
         }
+        self.record_emergency(node, &command);
         self.request_count += 1;
         let request = RequestId(self.request_count);
         let is_for_replica = matches!(command, Command::Replica(_));
@@ -276,6 +277,7 @@ fn classify_command(command: &IdentityCommand) -> Option<(&[Name], OperatorActio
         }
         IdentityCommand::Recover { agents, .. }
         | IdentityCommand::RecoverLostRotations { agents, .. } => agents,
+        IdentityCommand::RevokeDelegation { agent, .. } => std::slice::from_ref(agent),
         IdentityCommand::Rotate { request, .. } if request.request.emergency => &request.agents,
         IdentityCommand::Move { request, .. } if request.request.without_old_hub => &request.agents,
         _ => return None,

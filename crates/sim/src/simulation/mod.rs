@@ -1,6 +1,7 @@
 //! A federation in one thread. Every run with the same options and the same script is identical.
 
 mod commands;
+mod delegations;
 mod faults;
 mod replicas;
 mod unauthenticated;
@@ -70,6 +71,8 @@ pub struct Simulation {
     messages: Messages,
     unauthenticated_links: BTreeMap<LinkId, UnauthenticatedLink>,
     request_count: u64,
+    /// The unanswered commands that issue or revoke a delegation.
+    delegation_requests: std::collections::BTreeSet<RequestId>,
     /// How many more events may run. It turns a livelock into a panic.
     pub(crate) event_budget: u64,
     /// Of a random run.
@@ -133,6 +136,7 @@ impl Simulation {
             messages: Messages::default(),
             unauthenticated_links: BTreeMap::new(),
             request_count: 0,
+            delegation_requests: Default::default(),
             event_budget: u64::MAX,
             exemption_counts: ExemptionCounts::new(),
             hub_replies: BTreeMap::new(),
@@ -368,6 +372,7 @@ impl Simulation {
     fn run_application(&mut self, replica: usize) {
         let node = self.world.replicas.get_owner(replica);
         for (request, reply) in std::mem::take(&mut self.nodes[replica].process.replies) {
+            self.record_delegation_reply(request, reply.as_ref());
             if let Some(zoweave_node::Reply::Events(response)) = &reply
                 && response.events.iter().any(|event| {
                     matches!(event.data, EventData::PinAdvanced { .. } | EventData::Rotation { .. })

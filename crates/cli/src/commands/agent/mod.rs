@@ -1,7 +1,7 @@
 //! `zoweave agent`: the identities that a node holds.
 
 mod rotation;
-mod signing;
+pub mod signing;
 mod spread;
 
 use anyhow::Result;

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use zoweave_protocol::{AgentId, HubId, InvitationId, RotationReason, Timestamp};
+use zoweave_protocol::{AgentId, HubId, InvitationId, Timestamp};
 use zoweave_runtime::store::{Account, AccountKind};
 use zoweave_runtime::{Store, Table};
 
@@ -52,7 +52,7 @@ impl Replica {
                 log_length
             }
         };
-        let is_routine = last.claims_reason(RotationReason::Routine);
+        let is_routine = last.is_routine();
         let event_count =
             if is_routine { ALLOWED_ROUTINE_EVENT_COUNT } else { ALLOWED_EVENT_COUNT };
         let is_admitted = last.sequence_number() < start_length + event_count;

@@ -2,6 +2,7 @@
 
 mod agents;
 mod contacts;
+mod delegations;
 mod directory;
 mod events;
 mod files;
@@ -41,6 +42,7 @@ pub(super) fn build_routes() -> Routes {
         .merge(agents::build_routes())
         .merge(rotations::build_routes())
         .merge(retirements::build_routes())
+        .merge(delegations::build_routes())
         .merge(messages::build_routes())
         .merge(inbox::build_routes())
         .merge(tasks::build_routes())

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use zoweave_client::types::{AgentState, EventData};
+use zoweave_protocol::delegation::Revocation;
 use zoweave_protocol::key_log::AgentKeys;
 use zoweave_protocol::{
     AgentId, AlertKind, DecryptionKey, Evidence, HubId, KeyEvent, KeyState, Name, Notice,
@@ -24,6 +25,8 @@ pub struct Controller {
     pub(super) permit: Option<SigningPermit>,
     pub(super) rotation: Option<Box<PendingRotation>>,
     pub(super) forced_rotations: TokenBucket,
+    /// What this process has revoked since the latest request to do so.
+    pub(super) signed_revocations: Vec<Revocation>,
     /// How many cosigners are known to store the tip.
     pub cosigner_count: usize,
     fence_at_start: u32,
@@ -69,6 +72,7 @@ impl Controller {
             permit,
             rotation,
             forced_rotations,
+            signed_revocations: Vec::new(),
             cosigner_count,
             fence_at_start,
             lacks_secret,

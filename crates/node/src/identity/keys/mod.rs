@@ -2,6 +2,7 @@
 //! stored event consumes a [`SigningPermit`].
 
 mod controller;
+mod delegations;
 mod departure;
 mod permit;
 mod presigning;
@@ -16,6 +17,7 @@ use std::ops::{Index, IndexMut};
 
 pub use zoweave_client::types::RecoveryCause;
 use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::delegation::DelegationChain;
 use zoweave_protocol::{AgentId, HubId, KeyEvent, KeyState, Name, RotationSecret};
 
 pub use self::controller::{Controller, Phase, ResealingState};
@@ -33,6 +35,7 @@ use crate::{Context, Event};
 pub struct Keys {
     controllers: HashMap<AgentId, Controller>,
     ids_by_name: BTreeMap<Name, AgentId>,
+    chains: HashMap<AgentId, DelegationChain>,
     pub secrets: Secrets,
     /// Whether the hubs have listed no agent that the store lacks.
     pub has_all_agents: bool,
@@ -74,6 +77,7 @@ impl Keys {
         let mut keys = Self {
             controllers: HashMap::with_capacity_and_hasher(rows.len(), Default::default()),
             ids_by_name: BTreeMap::new(),
+            chains: delegations::load_chains(&context.io.store),
             secrets: Secrets::load(context.config),
             has_all_agents: false,
             is_discovering: true,

@@ -143,7 +143,8 @@ impl Keys {
         let change = (self.secrets.has_recorded_retirement(id).then_some(Change::Retire))
             .or(secret_revocation.and(revocations.successor).map(Change::ReplaceSecret))
             // A process recorded this change, and stopped before the group had its event.
-            .or(self.secrets.get_recorded_change(id, tip.sequence_number + 1));
+            .or(self.secrets.get_recorded_change(id, tip.sequence_number + 1))
+            .or(self.secrets.find_lost_revocation(id, tip));
         let request = RotationRequest { is_emergency, change, may_bypass_hub: is_emergency };
         (is_emergency || change.is_some()).then_some(request)
     }

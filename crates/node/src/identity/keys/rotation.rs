@@ -9,6 +9,7 @@
 use std::time::Duration;
 
 use zoweave_client::types::{ApiError, ErrorCode, EventData};
+use zoweave_protocol::delegation::Revocation;
 use zoweave_protocol::key_log::{AgentKeys, RotationKind};
 use zoweave_protocol::{
     AgentId, Instant, KeyEvent, KeyState, Name, Registration, RotationReason, RotationSecret,
@@ -40,7 +41,7 @@ pub struct RotationRequest {
 pub(super) struct PendingRotation {
     /// What this process was asked for.
     requested: Option<RotationRequest>,
-    /// A move or retirement that waits for the requested replacement of the secret.
+    /// A move, retirement or revocation that waits for the requested replacement of the secret.
     pub(super) deferred: Option<RotationRequest>,
     /// What the journal requires after the latest known event.
     required: Option<RotationRequest>,
@@ -90,6 +91,7 @@ impl SignedRotation {
             Some(Change::ReplaceSecret(_)) => RotationKind::ReplaceSecret(next_secret),
             Some(Change::Move(hub)) => RotationKind::Move(hub),
             Some(Change::Retire) => RotationKind::Retire,
+            Some(Change::Revoke(revocation)) => RotationKind::Revoke(revocation),
         };
         let event = (secret.build_rotation(name, prior, kind, statement))
             .map_err(|error| ApiError::new(ErrorCode::InvalidState, error.to_string()))?;
@@ -215,22 +217,28 @@ impl Controller {
             Change::ReplaceSecret(tag) => self.registration().owner_tag == tag,
             Change::Move(hub) => self.latest_key_state().home_hub == hub,
             Change::Retire => self.latest_key_state().is_retired(),
+            Change::Revoke(revocation) => self.signed_revocations.contains(&revocation),
         }
+    }
+
+    /// The agent may have issued a further delegation since this process signed `revocation`.
+    pub fn forget_revocation(&mut self, revocation: Revocation) {
+        self.signed_revocations.retain(|signed| *signed != revocation);
     }
 
     pub fn has_unacknowledged_emergency(&self, store: &Store) -> bool {
         !self.is_tip_acknowledged()
             && tables::read_event(store, self.id(), self.tip().sequence_number)
-                .is_some_and(|event| event.claims_reason(RotationReason::Emergency))
+                .is_some_and(|event| event.is_urgent())
     }
 
     pub(in crate::identity) fn request_rotation(&mut self, request: RotationRequest, now: Instant) {
         let rotation = self.rotation.get_or_insert_default();
         if matches!(request.change, Some(Change::ReplaceSecret(_))) {
-            let is_departure = |earlier: &RotationRequest| {
-                matches!(earlier.change, Some(Change::Move(_) | Change::Retire))
+            let is_deferrable = |earlier: &RotationRequest| {
+                matches!(earlier.change, Some(Change::Move(_) | Change::Retire | Change::Revoke(_)))
             };
-            rotation.deferred = rotation.requested.filter(is_departure).or(rotation.deferred);
+            rotation.deferred = rotation.requested.filter(is_deferrable).or(rotation.deferred);
         }
         rotation.requested = Some(request.merge(rotation.requested.unwrap_or_default()));
         self.update_rotation(now);
@@ -420,6 +428,8 @@ impl Keys {
 
         let emergency = statement.reason == RotationReason::Emergency;
         context.publish(EventData::Rotation { agent: name.clone(), id, tip, emergency });
+        self.track_revocations(context, &event);
+        let controller = &mut self[id];
         controller.continue_rotation(*change, context.io.now.monotonic);
         if event.is_retirement() {
             controller.block(context, Phase::Retired);

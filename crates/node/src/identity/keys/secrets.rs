@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use zoweave_client::types::{ApiError, ErrorCode};
 use zoweave_protocol::collections::{HashMap, HashSet};
-use zoweave_protocol::{AgentId, HubId, Invitation, OwnerTag, RotationSecret};
+use zoweave_protocol::{AgentId, HubId, Invitation, OwnerTag, RotationSecret, Tip};
 use zoweave_runtime::RequestId;
 
 use super::revocations::Revocations;
@@ -28,6 +28,8 @@ pub struct Secrets {
     recorded_changes: HashMap<(AgentId, u32), Change>,
     /// The sequence number and the new hub of each agent's latest recorded move.
     last_moves: HashMap<AgentId, (u32, HubId)>,
+    /// The sequence number of each agent's latest recorded revocation of delegations.
+    last_revocations: HashMap<AgentId, u32>,
     /// The sequence number of each agent's latest recorded change.
     last_changes: HashMap<AgentId, u32>,
     /// The secrets that the journal names.
@@ -62,6 +64,7 @@ impl Secrets {
             supplied: HashMap::default(),
             recorded_changes: HashMap::default(),
             last_moves: HashMap::default(),
+            last_revocations: HashMap::default(),
             last_changes: HashMap::default(),
             recorded_tags: HashSet::default(),
             superseded_tags: HashSet::default(),
@@ -180,6 +183,13 @@ impl Secrets {
         (sequence_number > controller.latest_key_state().tip.sequence_number).then_some(hub)
     }
 
+    /// Returns the agent's latest recorded revocation of delegations, if it follows `tip`.
+    pub fn find_lost_revocation(&self, agent: AgentId, tip: Tip) -> Option<Change> {
+        let number =
+            self.last_revocations.get(&agent).filter(|&&last| last > tip.sequence_number)?;
+        self.get_recorded_change(agent, *number)
+    }
+
     /// Whether the journal implies that the node may have signed event `sequence_number` before.
     pub fn may_have_signed(&self, agent: AgentId, sequence_number: u32) -> bool {
         self.last_changes.get(&agent) >= Some(&sequence_number)
@@ -283,6 +293,10 @@ impl Secrets {
                     self.recorded_changes.insert((agent, sequence_number), change);
                     let last_change = self.last_changes.entry(agent).or_default();
                     *last_change = sequence_number.max(*last_change);
+                    if let Change::Revoke(_) = change {
+                        let last_revocation = self.last_revocations.entry(agent).or_default();
+                        *last_revocation = sequence_number.max(*last_revocation);
+                    }
                     if let Change::Move(hub) = change {
                         let last_move =
                             self.last_moves.entry(agent).or_insert((sequence_number, hub));

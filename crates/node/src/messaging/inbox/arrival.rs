@@ -14,7 +14,7 @@ use super::mailbox_barriers::MailboxBarriers;
 use super::pruning::{delete_record, may_have_been_skipped, may_have_pruned_first_send};
 use super::receipts::{build_receipt, queue_outcome};
 use super::send_comparison::{RecordedSend, SendRelation};
-use super::sender_checks::is_blocked;
+use super::sender_checks::find_refusal;
 use super::superseded_copies::SupersededCopies;
 use super::tables::{
     AcceptedCopy, BODIES, FINISHED, FinishedMessage, InboxKey, InboxMessage, LATER_NOTICES, Link,
@@ -452,7 +452,7 @@ fn find_arrival_failure(
     key: InboxKey,
     accepted: &AcceptedMessage,
 ) -> Option<FailureReason> {
-    let agent = services.identity.get_agent(key.agent)?;
+    let fence = services.identity.get_agent(key.agent)?.fence();
     let (expires_at, link) =
         (accepted.header.expires_at, build_link(&accepted.header, &accepted.content));
     if accepted.content.is_withdrawn
@@ -461,13 +461,11 @@ fn find_arrival_failure(
     {
         return Some(FailureReason::Expired);
     }
-    if is_blocked(services, key) {
-        return Some(FailureReason::Blocked);
+    if let Some(reason) = find_refusal(services, key, accepted.content.chain.as_ref()) {
+        return Some(reason);
     }
     match accepted.content.task? {
-        TaskPart::Request { worker_sequence_number, .. }
-            if worker_sequence_number < agent.fence() =>
-        {
+        TaskPart::Request { worker_sequence_number, .. } if worker_sequence_number < fence => {
             Some(FailureReason::PeerRestored)
         }
         TaskPart::Request { requester_sequence_number, .. } => {
@@ -507,6 +505,7 @@ fn split_accepted_message(
         accepted_at: services.now().wall,
         expires_at: header.expires_at,
         queue: content.queue,
+        chain: content.chain,
         task: content.task,
         size_bytes: content.body.size_bytes(),
     };

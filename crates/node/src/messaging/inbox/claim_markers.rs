@@ -19,9 +19,10 @@ use crate::messaging::transport::Receipt;
 const MAX_RELEASE_COUNT: u8 = 8;
 
 /// The reasons for which the inbox fails a message that no consumer has seen.
-const UNPROCESSED_REASONS: [FailureReason; 7] = [
+const UNPROCESSED_REASONS: [FailureReason; 8] = [
     FailureReason::Blocked,
     FailureReason::Expired,
+    FailureReason::InvalidDelegation,
     FailureReason::NoConsumer,
     FailureReason::PayloadDamaged,
     FailureReason::PeerRestored,

@@ -273,7 +273,7 @@ fn require_valid_sender(
 ) -> Result<(), ApiError> {
     let cause = match check_sender(services, key, message) {
         SenderStatus::Valid { .. } | SenderStatus::Pending => return Ok(()),
-        SenderStatus::Blocked => "the sender is blocked".to_owned(),
+        SenderStatus::Blocked => "the sender is blocked, or its chain is invalid".to_owned(),
         SenderStatus::Rejected(rejection) => rejection.to_string(),
     };
     let text = format!(

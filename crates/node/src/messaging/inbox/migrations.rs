@@ -366,6 +366,7 @@ mod tests {
             accepted_at: Timestamp(2),
             expires_at: Timestamp(3),
             queue: None,
+            chain: None,
             task: Some(TaskPart::Update { task: TaskId::MAX, state: Some(TaskState::Completed) }),
             size_bytes: 0,
         };

@@ -30,6 +30,7 @@ mod receipts;
 mod resealing_timers;
 mod send_comparison;
 mod sender_checks;
+mod stored_copy;
 mod stored_record;
 mod superseded_copies;
 mod sweeps;

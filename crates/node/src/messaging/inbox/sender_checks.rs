@@ -3,15 +3,16 @@
 use std::time::Duration;
 
 use zoweave_protocol::collections::{Entry, HashMap, HashSet};
+use zoweave_protocol::delegation::DelegationChain;
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::{AgentId, Instant, Name, Notice};
+use zoweave_protocol::{AgentId, FailureReason, Instant, Name, Notice};
 use zoweave_runtime::Timers;
 
 use super::backlog::QueueKey;
 use super::tables::{InboxKey, InboxMessage, UNCHECKED_RETRIES};
 use crate::contacts;
 use crate::messaging::services::Services;
-use crate::pins::{Freshness, SenderRejection};
+use crate::pins::{ChainError, Freshness, SenderRejection};
 
 /// A lookup that has just failed is not repeated, so no event would end the wait for it.
 pub(super) const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -23,11 +24,12 @@ pub(super) enum SenderStatus {
     },
     /// The caller passes the message to [`PendingChecks::add_message`].
     Pending,
+    /// [`find_refusal`] has the reason.
     Blocked,
     Rejected(SenderRejection),
 }
 
-/// Checks the access rules, duplicity, the key and the notice's age. It awaits an incomplete file.
+/// Checks the access rules, the chain, duplicity, the key and the notice's age. It awaits an incomplete file.
 pub(super) fn check_sender(
     services: &mut Services,
     key: InboxKey,
@@ -39,10 +41,17 @@ pub(super) fn check_sender(
     {
         return SenderStatus::Valid { renewed_notice: None };
     }
-    if is_blocked(services, key) {
+    let chain = message.copy.chain.as_ref();
+    if is_blocked(services, key, chain) {
         return SenderStatus::Blocked;
     }
-    if is_withheld(services, key) || services.files.get_progress(message.body_number).is_pending() {
+    let chain_result = check_chain(services, key, chain);
+    if let Err(ChainError::Invalid(_)) = chain_result {
+        return SenderStatus::Blocked;
+    }
+    if is_withheld(services, key, chain)
+        || services.files.get_progress(message.body_number).is_pending()
+    {
         return SenderStatus::Pending;
     }
     let Services { pins, context, .. } = services;
@@ -52,6 +61,7 @@ pub(super) fn check_sender(
         false => pins.check_stored_copy(context, key.sender, tip, issued_at),
     };
     match result {
+        Ok(_) if chain_result.is_err() => SenderStatus::Pending,
         Ok(Freshness::Current) => SenderStatus::Valid { renewed_notice: None },
         Ok(Freshness::Renewed(notice)) => SenderStatus::Valid { renewed_notice: Some(notice) },
         Ok(Freshness::Pending) => SenderStatus::Pending,
@@ -122,12 +132,58 @@ impl PendingChecks {
     }
 }
 
-fn is_withheld(services: &Services, key: InboxKey) -> bool {
-    (services.identity.get_agent(key.agent))
-        .is_some_and(|agent| services.context.access_rules.is_withheld(agent.name(), key.sender))
+/// Returns why an access rule or its own chain excludes a message, whatever its sender's key.
+pub(super) fn find_refusal(
+    services: &mut Services,
+    key: InboxKey,
+    chain: Option<&DelegationChain>,
+) -> Option<FailureReason> {
+    if is_blocked(services, key, chain) {
+        return Some(FailureReason::Blocked);
+    }
+    let Err(ChainError::Invalid(error)) = check_chain(services, key, chain) else { return None };
+    tracing::debug!(sender = %key.sender, id = %key.id, %error, "invalid delegation chain");
+    Some(FailureReason::InvalidDelegation)
 }
 
-pub(super) fn is_blocked(services: &Services, key: InboxKey) -> bool {
-    (services.identity.get_agent(key.agent))
-        .is_some_and(|agent| !contacts::is_allowed(services.context, agent.name(), key.sender))
+/// Returns the delegators for which the message's sender acts now, nearest first. It is empty while
+/// the chain cannot be verified, which is never the case directly after [`check_sender`] has passed.
+pub(super) fn list_verified_delegators(
+    services: &mut Services,
+    key: InboxKey,
+    message: &InboxMessage,
+) -> Vec<AgentId> {
+    let chain = message.copy.chain.as_ref();
+    list_claimed_delegators(chain.filter(|_| check_chain(services, key, chain).is_ok()))
+}
+
+/// An unverified chain may decide this, since no message with an invalid chain is offered.
+pub(super) fn is_blocked(
+    services: &Services,
+    key: InboxKey,
+    chain: Option<&DelegationChain>,
+) -> bool {
+    services.identity.get_agent(key.agent).is_some_and(|agent| {
+        let delegators = list_claimed_delegators(chain);
+        !contacts::is_allowed(services.context, agent.name(), key.sender, &delegators)
+    })
+}
+
+fn is_withheld(services: &Services, key: InboxKey, chain: Option<&DelegationChain>) -> bool {
+    services.identity.get_agent(key.agent).is_some_and(|agent| {
+        let delegators = list_claimed_delegators(chain);
+        services.context.access_rules.is_withheld(agent.name(), key.sender, &delegators)
+    })
+}
+
+fn check_chain(
+    services: &mut Services,
+    key: InboxKey,
+    chain: Option<&DelegationChain>,
+) -> Result<(), ChainError> {
+    chain.map_or(Ok(()), |chain| services.pins.check_chain(services.context, key.sender, chain))
+}
+
+fn list_claimed_delegators(chain: Option<&DelegationChain>) -> Vec<AgentId> {
+    chain.map(DelegationChain::list_delegators).unwrap_or_default()
 }

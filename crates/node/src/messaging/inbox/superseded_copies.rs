@@ -62,7 +62,7 @@ impl SupersededCopies {
             (hash_body(&content.body), list_superseded_copies(services.store(), key));
         if content.is_withdrawn
             || header.expires_at <= services.steady_time()
-            || is_blocked(services, key)
+            || is_blocked(services, key, content.chain.as_ref())
             || is_recorded(backlog, services, header, &content)
             || copies.len() == MAX_COPIES_PER_ID
             || copies.iter().any(|((_, stored_hash), _)| *stored_hash == hash)
@@ -208,6 +208,7 @@ fn build_row(
         accepted_at: services.now().wall,
         expires_at: header.expires_at,
         queue: content.queue.clone(),
+        chain: content.chain.clone(),
         task: content.task,
         size_bytes: content.body.size_bytes(),
     };

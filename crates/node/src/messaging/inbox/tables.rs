@@ -6,6 +6,7 @@ use zoweave_client::types::{
     DEFAULT_LEASE_MS, DEFAULT_MAX_ATTEMPTS, DEFAULT_REDELIVER_DELAY_MS, TaskContext, TaskRole,
 };
 use zoweave_protocol::content::{MessageBody, TaskPart};
+use zoweave_protocol::delegation::DelegationChain;
 use zoweave_protocol::expiry_chain::ExpiryChain;
 use zoweave_protocol::{
     AgentId, EnvelopeHeader, Failure, FailureReason, HubId, MessageId, Name, SendId, TaskId,
@@ -15,6 +16,7 @@ use zoweave_runtime::store::{Key, MAX_SMALL_ITEM_BYTES, StoreError};
 use zoweave_runtime::{Store, Table};
 
 use super::send_comparison::RecordedSend;
+use super::stored_copy::EncodedCopy;
 use super::stored_record::{HubNumber, StoredRecord};
 use crate::messaging::retention_scan::ScanState;
 use crate::messaging::tasks::{TaskKey, count_restarts};
@@ -152,6 +154,7 @@ pub(super) struct InboxMessage {
 
 /// The fields that a later copy of the message replaces.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(from = "EncodedCopy", into = "EncodedCopy")]
 pub(super) struct AcceptedCopy {
     pub sender_hub: HubId,
     pub sender_tip: Tip,
@@ -159,6 +162,8 @@ pub(super) struct AcceptedCopy {
     pub accepted_at: Timestamp,
     pub expires_at: Timestamp,
     pub queue: Option<Name>,
+    /// Unverified. Each sender check verifies it.
+    pub chain: Option<DelegationChain>,
     pub task: Option<TaskPart>,
     pub size_bytes: u32,
 }

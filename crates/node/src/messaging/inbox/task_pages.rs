@@ -17,7 +17,9 @@ use super::backlog::Backlog;
 use super::dispatch::build_received_message;
 use super::logged_claims::report_claim;
 use super::receipts::queue_receipt;
-use super::sender_checks::{RECHECK_INTERVAL, SenderStatus, check_sender};
+use super::sender_checks::{
+    RECHECK_INTERVAL, SenderStatus, check_sender, list_verified_delegators,
+};
 use super::tables::{InboxKey, InboxMessage, Progress, State, TaskStream, try_read_body};
 use super::task_results::find_task_message;
 use crate::messaging::services::Services;
@@ -291,6 +293,7 @@ impl PageBuilder<'_, '_, '_> {
         let body = body.map_err(|_| Obstacle::Delay(RECHECK_INTERVAL))?.ok_or(Obstacle::Lost)?;
         let mut received =
             build_received_message(self.services, key, &message, body).ok_or(Obstacle::Lost)?;
+        received.delegators = list_verified_delegators(self.services, key, &message);
         if let Some(notice) = renewed_notice {
             received.accepted_at = self.services.now().wall;
             received.notice.issued_at = notice.issued_at();

@@ -470,6 +470,7 @@ pub(super) fn build_content(
         expiry_chain: previous.map(|previous| previous.successor_chain).unwrap_or_default(),
         send: message.send,
         queue: message.queue.clone(),
+        chain: services.identity.keys.get_chain(agent).cloned(),
         task: message.task,
         ..MessageContent::default()
     }

@@ -5,6 +5,7 @@
 
 mod batch_worker;
 mod credentials;
+mod delegate_admission;
 mod opening;
 mod path;
 mod receipt_tokens;

@@ -106,7 +106,7 @@ fn take_request(services: &mut Services, arrival: &mut Arrival) -> Option<OpenRe
     let header = &arrival.transfer.envelope.header;
     let recipient =
         services.identity.get_agent(header.recipient).filter(|_| is_small_message(arrival))?;
-    if !contacts::is_allowed(services.context, recipient.name(), header.sender) {
+    if !contacts::is_allowed(services.context, recipient.name(), header.sender, &[]) {
         return None;
     }
     let sender = services

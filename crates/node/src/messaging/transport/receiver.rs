@@ -26,6 +26,7 @@ use zoweave_runtime::machine::{WorkerTask, Workers};
 use zoweave_runtime::scheduling::{Coalescer, Cost, Job, Spacing, StepBudget};
 use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 
+use super::delegate_admission::DelegateAdmission;
 use super::opening::OpeningQueue;
 use super::{Receipt, Transmitter};
 use crate::messaging::inbox::Inbox;
@@ -157,6 +158,7 @@ pub struct Receiver {
     unanswered_bytes: usize,
     pub answers: AckQueue,
     rejection_log: Coalescer,
+    delegates: DelegateAdmission,
     blocked_row_budget: TokenBucket,
 }
 
@@ -329,13 +331,14 @@ impl Receiver {
             opening.arrivals.push_back(arrival);
             return None;
         }
-        let check = if self.deferred.contains_key(&header.sender) {
-            SenderCheck::Pending
-        } else if self.admit_sender(services, header) {
-            services.pins.check_sender(services.context, envelope)
-        } else {
-            self.answer_arrival(&arrival, TransferAnswer::ACCEPTED);
-            return None;
+        let is_deferred = self.deferred.contains_key(&header.sender);
+        let check = match (!is_deferred).then(|| self.admit_sender(services, &arrival)).flatten() {
+            None => SenderCheck::Pending,
+            Some(true) => services.pins.check_sender(services.context, envelope),
+            Some(false) => {
+                self.answer_arrival(&arrival, TransferAnswer::ACCEPTED);
+                return None;
+            }
         };
         let (rejection, reason) = match check {
             SenderCheck::Pending => {
@@ -476,13 +479,21 @@ impl Receiver {
 
     /// Telling a sender that it is blocked takes a pin of its log and a record of its message. Beyond
     /// a budget for those, its envelope is discarded before any check, as if it had been lost.
-    fn admit_sender(&mut self, services: &mut Services, header: &EnvelopeHeader) -> bool {
-        let recipient = services.identity.get_agent(header.recipient);
-        if recipient
-            .is_none_or(|agent| contacts::is_allowed(services.context, agent.name(), header.sender))
-        {
-            return true;
-        }
+    /// Returns `None` while the sender's delegators are being looked up.
+    fn admit_sender(&mut self, services: &mut Services, arrival: &Arrival) -> Option<bool> {
+        let header = &arrival.transfer.envelope.header;
+        let Some(name) = (services.identity.get_agent(header.recipient).map(|agent| agent.name()))
+            .filter(|name| !contacts::is_allowed(services.context, name, header.sender, &[]))
+            .cloned()
+        else {
+            return Some(true);
+        };
+        let opener = self.opening.get_opener();
+        let is_delegate = self.delegates.is_allowed_delegate(services, opener, &name, arrival)?;
+        Some(is_delegate || self.charge_blocked_rows(services, header))
+    }
+
+    fn charge_blocked_rows(&mut self, services: &mut Services, header: &EnvelopeHeader) -> bool {
         let get_length = |tip: Tip| u64::from(tip.sequence_number) + 1;
         let pin = services.pins.get_peer(services.context, header.sender);
         let pinned_length = pin.map_or(0, |peer| get_length(peer.tip));

@@ -16,7 +16,7 @@ fn set_card(simulation: &mut Simulation, agent: &Agent, title: Option<&str>) {
 }
 
 fn search_cards(simulation: &mut Simulation, query: &str, limit: u32) -> SearchResponse {
-    let request = SearchRequest { query: query.into(), hub: None, limit };
+    let request = SearchRequest { query: query.into(), limit, ..SearchRequest::default() };
     simulation.call_node(1, DirectoryCommand::Search(request))
 }
 

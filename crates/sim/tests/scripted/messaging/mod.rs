@@ -5,6 +5,7 @@ mod clock_errors;
 mod consumers;
 mod damaged_payloads;
 mod dead_letters;
+mod delegation;
 mod delivery;
 mod expiry;
 mod files;

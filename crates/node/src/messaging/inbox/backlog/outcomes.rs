@@ -15,7 +15,7 @@ use crate::messaging::inbox::claim_markers::{find_lost_failure, is_still_release
 use crate::messaging::inbox::dead_letters::{has_dead_letter, may_be_lost, withdraw_dead_letter};
 use crate::messaging::inbox::logged_claims::may_have_lost_claim;
 use crate::messaging::inbox::receipts::build_outcome_receipt;
-use crate::messaging::inbox::sender_checks::is_blocked;
+use crate::messaging::inbox::sender_checks::find_refusal;
 use crate::messaging::inbox::stored_record::HubNumber;
 use crate::messaging::inbox::tables::{
     FINISHED, FinishedMessage, InboxKey, InboxMessage, POSTPONEMENTS, UNCHECKED_RETRIES, UNFINISHED,
@@ -44,7 +44,7 @@ impl Backlog {
     /// Returns why an unclaimed message must not be offered, whatever copy arrives next.
     pub fn find_failure_reason(
         &self,
-        services: &Services,
+        services: &mut Services,
         key: InboxKey,
         message: &InboxMessage,
     ) -> Option<FailureReason> {
@@ -65,8 +65,8 @@ impl Backlog {
             && !mutation::is_removed(Rule::ClaimChecksImports)
         {
             Some(FailureReason::OutcomeUnknown)
-        } else if is_blocked(services, key) {
-            Some(FailureReason::Blocked)
+        } else if let Some(reason) = find_refusal(services, key, message.copy.chain.as_ref()) {
+            Some(reason)
         } else if let Some(reason) = find_file_failure(services, message) {
             Some(reason)
         } else {

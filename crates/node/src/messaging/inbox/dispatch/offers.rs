@@ -19,7 +19,9 @@ use super::claim_ahead::FreeSlots;
 use super::claims::release_stalled_claims;
 use super::consumers::IDLE_TIMEOUT;
 use crate::messaging::inbox::backlog::Backlog;
-use crate::messaging::inbox::sender_checks::{SenderStatus, check_sender};
+use crate::messaging::inbox::sender_checks::{
+    SenderStatus, check_sender, list_verified_delegators,
+};
 use crate::messaging::inbox::tables::{
     InboxKey, InboxMessage, State, StoredBody, TaskStream, UNFINISHED, try_read_body,
 };
@@ -178,6 +180,7 @@ impl Dispatcher {
             if let Some(body) = body
                 && let Some(mut received) = build_received_message(services, key, &message, body)
             {
+                received.delegators = list_verified_delegators(services, key, &message);
                 if let Some(notice) = renewed_notice {
                     received.accepted_at = services.now().wall;
                     received.notice.issued_at = notice.issued_at();
@@ -323,6 +326,7 @@ pub fn build_received_message(
         send_id: message.send.id,
         payload: body.payload,
         headers: body.headers,
+        delegators: Vec::new(),
         sender_hub: services.context.federation.format_hub_name(copy.sender_hub),
         sender_tip: copy.sender_tip,
         notice: NoticeInfo {

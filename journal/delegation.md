@@ -1,0 +1,54 @@
+# Delegation and sub-agents
+
+## The problem
+
+An application review found that a recipient cannot tell a sender's company, that an allowed agent's sub-agent is blocked, and that 1,000
+disposable agents took 8 to 13 s and stayed in every list. [The protocol page](../docs/protocol/delegation.md) has the invariants and the threat model.
+This file has the options.
+
+## Which key signs a delegation
+
+Routine rotations must break nothing, so a delegation by an old key stays valid. Whoever has that old key can then backdate a new one.
+
+| Key | Why not |
+|---|---|
+| The signing key of the tip | It is in every backup. A thief of last year's backup could mint delegations for ever. |
+| The signing key, and a new signature after each rotation | The organization would have to reach all its delegates after each rotation and each restore. |
+| The signing key, with each delegation anchored in the log | Two events per delegation. 32,767 sub-agents would fill a parent's log, and every recipient would store it. |
+| The tip's own rotation key | The event that replaces a secret has the old secret's rotation key, so its thief could mint at the new tip. |
+| **The next rotation key** | Chosen. Only the secret derives it, and each event commits to the secret that is current. It reveals a public key early, as owner proofs do. |
+
+Issuing thus needs the secret, as creating an agent does.
+
+## Where a revocation lives
+
+| Place | Why not |
+|---|---|
+| A signed list that hubs serve | A hub can serve an old list, so it needs its own notices, broadcast, catch-up and fork handling. |
+| Short lifetimes only | The organization could not stay offline. |
+| The rotation's statement | Any hub can strip it, and a thief of that event's signing key can outrank it with a higher fence. |
+| **A seal in the event** | Chosen. The tip's digest covers it, so notices, the broadcast, pins and every restore rule apply with no new code. |
+
+Events must be repeatable from the secret, so a revocation is a recorded change like a move, and takes two events. It names the delegate and not one
+delegation, so a restored delegator needs no memory of what it has issued. 16 bytes keep the longest evidence below 16 MiB.
+
+An emergency rotation is an ordinary event, and only its statement says so. Making it a change would have put a journal write and a second event in front of
+every key revocation. So the statement revokes at once and fails closed, and an issuer adds a sealed event afterwards.
+
+A first draft let the hub batch the ordinary event of a revocation for 250 ms, which left recipients with a gap. The revoking event now pulls it forward.
+
+## What an ended chain does
+
+Offering the message without delegators would let a revoked agent past a block of its delegator, and would hide the problem from the sender. So the message fails, with its own reason.
+
+## Access rules
+
+`allow` keeps its meaning from 0.3, so no existing rule admits more. `allow_delegates` is a third value of the same rule, which leaves the rules' storage and replication unchanged.
+A block wins over an allow of the sender itself, because the operator who blocks a company cannot know which of its agents were allowed one by one.
+
+Blocked senders share a budget of one row a second, and a delegate looks blocked until its envelope is open. A chain in the credentials would have avoided that, but
+shown it to hubs. So the node opens such an envelope on trial, before it pins anything.
+
+## Cost without a chain
+
+Each new field shares the tag byte of an optional field beside it. Events, envelopes, cards and inbox rows without one keep the bytes of 0.3, and need no migration.
