@@ -16,7 +16,13 @@ from pathlib import Path
 from harness.checks import wait_until
 from harness.cluster import Cluster
 from harness.process import Process
-from harness.upgrade import Traffic, install_release, schedule_upgrade, wait_for_release
+from harness.upgrade import (
+    Traffic,
+    install_release,
+    schedule_upgrade,
+    set_switch_time,
+    wait_for_release,
+)
 
 AGENT_BATCH_SIZE = 5000
 
@@ -45,11 +51,10 @@ def measure_upgrade(cluster: Cluster, arguments: argparse.Namespace) -> dict[str
     recipients = {node: list({nodes[0], *random.sample(nodes, 3)}) for node in nodes}
     traffic = Traffic(recipients, interval=0.25)
 
-    switch_time = time.time() + 25
-    reports = [
-        schedule_upgrade(process, switch_time + random.uniform(0, arguments.skew))
-        for process in punctual
-    ]
+    report = schedule_upgrade(hubs[0], time.time() + 86400)
+    switch_time = time.time() + 10
+    for process in punctual:
+        set_switch_time(process, switch_time + random.uniform(0, arguments.skew))
     wait_for_release(punctual, "0.4")
     flows = [
         (source.name, target.name)
@@ -68,7 +73,7 @@ def measure_upgrade(cluster: Cluster, arguments: argparse.Namespace) -> dict[str
     return {
         "median_gap_s": round(statistics.median(gaps), 1),
         "longest_gap_s": round(max(gaps), 1),
-        "slowest_rehearsal": max(reports, key=lambda report: report["migration_ms"]),
+        "large_hub_rehearsal": report,
         "message_count": len(traffic.sent_texts),
         "not_run_once_count": len(wrong_run_counts),
     }

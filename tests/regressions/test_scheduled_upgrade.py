@@ -19,6 +19,7 @@ from harness.upgrade import (
     install_release,
     run_upgrade_command,
     schedule_upgrade,
+    set_switch_time,
     wait_for_release,
 )
 from plain_a2a_agent import PlainAgent
@@ -49,10 +50,10 @@ def test_others_do_not_wait_for_late_operators_who_lose_nothing(cluster, late_co
     tasks = {node: nodes[0].open_task("worker", workers[node], "task") for node in nodes[1:]}
     traffic = Traffic(dict.fromkeys(nodes, nodes))
 
-    switch_time = time.time() + 15
+    switch_time = time.time() + 5
     for index, process in enumerate(punctual):
         # As with clocks that are up to 4 s apart.
-        schedule_upgrade(process, switch_time + index * 3 % 5)
+        set_switch_time(process, switch_time + index * 3 % 5)
     wait_for_release(punctual, "0.4")
     flows = [(source.name, target.name) for source in nodes[:count] for target in nodes[:count]]
     start_time = time.time()
@@ -85,7 +86,7 @@ def test_node_of_a_late_hub_fails_over_and_keeps_its_session_log(cluster):
 
     switch_time = time.time() + 8
     for process in [*hubs[1:], node, peer]:
-        schedule_upgrade(process, switch_time)
+        set_switch_time(process, switch_time)
     wait_for_release([*hubs[1:], node, peer], "0.4")
     peer.send_message("app", address, "after")
     assert node.receive_texts(60_000) == ["after"]
@@ -104,7 +105,7 @@ def test_hubs_that_restart_after_the_switch_still_wait_for_an_absent_one(cluster
     install_release([*hubs[:5], node], previous_binary)
     switch_time = time.time() + 8
     for process in [*hubs[:5], node]:
-        schedule_upgrade(process, switch_time)
+        set_switch_time(process, switch_time)
     wait_for_release([*hubs[:5], node], "0.4")
     node.wait_for_state("app", "attached", timeout=60)
     for process in [node, *hubs[:5]]:
@@ -152,9 +153,10 @@ def test_schedule_survives_restarts_and_leaves_a_way_back(cluster):
         assert supervisor.returncode == expected
         wait_until(lambda count=stop_count: node.read_log().count("node stopped") > count, "stop")
         assert get_release(node.start()) == "0.3"
-    assert "runs until" in run_upgrade_command(node, "status").stdout
 
-    schedule_upgrade(node, time.time() + 5)
+    run_upgrade_command(node, "schedule", "--at", "2099-01-31T10:00+01:00")
+    assert "runs until 2099-01-31T09:00:00Z" in run_upgrade_command(node, "status").stdout
+    set_switch_time(node, time.time() + 5)
     run_upgrade_command(node, "postpone")
     time.sleep(6)
     assert get_release(node) == "0.3"
@@ -163,7 +165,7 @@ def test_schedule_survives_restarts_and_leaves_a_way_back(cluster):
     node.stop()
     switch_time = time.time() + 5
     for process in [*hubs, node]:
-        schedule_upgrade(process, switch_time)
+        set_switch_time(process, switch_time)
     wait_for_release(hubs, "0.4")
     for _ in range(2):
         node.kill()
@@ -209,7 +211,7 @@ def test_gateways_of_0_3_outlast_the_switch_and_are_restarted_one_by_one(cluster
     call_method("SendMessage", build_message("INPUT_REQUIRED"))
     switch_time = time.time() + 5
     for process in hubs + nodes:
-        schedule_upgrade(process, switch_time)
+        set_switch_time(process, switch_time)
     wait_for_release(hubs + nodes, "0.4")
 
     for index in [None, 0, 1]:

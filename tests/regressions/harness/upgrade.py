@@ -30,6 +30,13 @@ def schedule_upgrade(process, switch_time, *options):
     return json.loads(run_upgrade_command(process, "schedule", *arguments).stdout)
 
 
+def set_switch_time(process, switch_time):
+    """On a busy disk, the rehearsals of `schedule_upgrade` can outlast a near switch_time."""
+    path = process.directory / "upgrade/schedule.new"
+    path.write_text(json.dumps({"switch_time": format_time(switch_time)}))
+    path.rename(path.with_suffix(".json"))
+
+
 def install_release(processes, previous_binary):
     """Follow the runbook with a distant switch time, restarting one process at a time."""
     reports = []
