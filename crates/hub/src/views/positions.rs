@@ -203,8 +203,8 @@ mod tests {
             min_tag: 3,
             last_view: Some(View {
                 number: 5,
-                primary: hubs[1],
-                backup: hubs[2],
+                primary: build_hub(1),
+                backup: build_hub(2),
                 group_version: 1,
             }),
         };
