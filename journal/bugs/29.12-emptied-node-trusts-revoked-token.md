@@ -1,6 +1,6 @@
 # 29.12 An emptied node without its secret gives a revoked token all its rights
 
-State: partly fixed
+State: fixed
 
 ## Found by
 
@@ -23,18 +23,16 @@ A restored node also withholds all messages between a change of its key and that
 Once it has reached a hub, an emptied node without a key also refuses the default token's changes of contacts and rules. It has no agent
 that other calls could affect.
 
+Until a log has returned its list, any node that knows of its restore accepts only blocks among the rules. What else a replaced default token can do meanwhile is [3.6](3.6-restore-revives-access.md).
+
 ## Tests
 
 `test_revoked_token_lifts_no_block_at_an_emptied_node` and `test_replaced_default_token_changes_no_rule_at_an_emptied_node` in
 `tests/regressions/test_access_key_changes.py`.
 
-Expected to fail: `test_replaced_default_token_changes_no_rule_at_an_emptied_node_without_hubs` in
+`test_replaced_default_token_changes_no_rule_at_an_emptied_node_without_hubs` in
 `tests/regressions/test_access_list_faults.py`.
 
 ## Cost
 
 The operator of such a node must run `agent recover --all --secret-file` before changing a contact or a rule.
-
-## Remaining
-
-A replaced default token can still change rules at an emptied node that has reached no hub, or between the arrival of the secret and the hubs' answer, as in [3.6](3.6-restore-revives-access.md).

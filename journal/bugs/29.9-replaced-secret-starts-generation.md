@@ -22,6 +22,8 @@ no `RevokedList` entry, and stores its rules.
 The replacement adds a `RevokedSecret` entry with a proof that only the replaced secret derives. A node whose newest secret has
 such an entry returns to that secret's first list, and revokes all its announced generations.
 
+The entry is in the [quorum log](../access-state.md), so no hub that missed it answers for the group.
+
 Release 0.2 wrote no such entry. So a node also adds one for each secret in its file that precedes the secrets of all its agents.
 
 ## Tests
@@ -30,12 +32,11 @@ Release 0.2 wrote no such entry. So a node also adds one for each secret in its 
 `test_holder_of_a_secret_that_was_replaced_before_the_upgrade_lifts_no_block` in `tests/regressions/test_upgraded_secrets.py`, which
 needs a build of 0.2.
 
-Expected to fail: `replaced_secret_lifts_no_block_at_hubs_that_missed_the_replacement` in
+`replaced_secret_lifts_no_block_at_hubs_that_missed_the_replacement` in
 `crates/sim/tests/scripted/access_lists.rs`.
 
 ## Remaining
 
-A block can still be lifted in this way if the hubs that missed the replacement return the copy's lists before another hub returns that
-entry, or if 0.2 replaced the secret and the upgraded node has never had its secret file.
+A block can still be lifted in this way if 0.2 replaced the secret and the upgraded node has never had its secret file.
 
-No fix of the first case was attempted. In the second, nothing that the owner wrote shows the replacement, and only the old secret derives the proof.
+Nothing that the owner wrote shows that replacement, and only the old secret derives the proof.

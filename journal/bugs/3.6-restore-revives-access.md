@@ -22,6 +22,7 @@ journal was not repeated, any unparsable line was skipped, and a hub without spa
   durably, and cancels those of a revoked one. The state machine checks each call's token against the store.
 - After every start, a named token's other sensitive calls get `unavailable` until then. In the first 3 s they wait instead
   (`contacts/held_commands.rs`), and so do the default token's calls on dead letters, keys, contacts, rules and cards.
+- A majority of the group [confirms each change](../access-state.md), and a command says if it has not. A node that knows of its restore accepts only blocks until it has read its list.
 - Failed appends and refused writes are repeated. A revoked token's file is renamed until the journal has its entry. A damaged
   line stops the start.
 
@@ -31,7 +32,7 @@ journal was not repeated, any unparsable line was skipped, and a hub without spa
 `test_rules_return_with_a_new_invitation`, `test_failed_appends_to_the_journal_are_repeated`,
 `test_only_a_truncated_line_of_the_journal_is_skipped`, `test_revoked_token_changes_no_rule_before_a_hub_contact`,
 `test_valid_token_works_at_once_after_a_restart`, `test_replaced_default_token_changes_no_rule_after_a_rollback` (expected to fail
-in a partition). `crates/sim/tests/scripted/access_lists.rs`: `backup_hub_returns_the_rules_while_the_home_hub_is_away`,
+in a partition). `test_confirmed_block_survives_a_restore_of_the_directory` in `tests/regressions/test_documented_limits.py`. `crates/sim/tests/scripted/access_lists.rs`: `backup_hub_returns_the_rules_while_the_home_hub_is_away`,
 `rule_that_no_hub_had_space_for_is_written_again`.
 
 ## Cost
@@ -51,8 +52,3 @@ contact takes over 3 s, it can also read dead letters and change keys, contacts 
 In history A, the node stops at time T, its hub dies for good, and the operator starts it to run `agent move --without-old-hub` or an emergency
 rotation. In B, the directory is copied at T, the token is reset, the copy comes back without a network, and the token's thief makes the same call. The
 disk, the token and the silence are equal. Refusing both would never end in A, where the call is the only way to reach a hub again.
-
-A whole directory's restore also undoes a block or a token's revocation for good, if no hub had received it or all that had are restored too. A model that reviewed the documents
-named this case. No process can recover the change: in history A it was never made, in B it was made and every disk that held it is restored, and all disks are equal.
-But the command reports success without a hub. No fix was tried for that. It needs hubs to confirm a write, and the command to wait or to say that no hub has the change.
-`test_confirmed_block_survives_a_restore_of_the_directory` in `tests/regressions/test_documented_limits.py` is expected to fail.

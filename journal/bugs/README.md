@@ -64,16 +64,13 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [29.5](29.5-upgrade-applies-revoked-copys-rules.md) The upgrade applies the rules of a copy that 0.2 revoked
 - [29.9](29.9-replaced-secret-starts-generation.md) The holder of a replaced secret lifts a restored node's blocks
 - [29.11](29.11-former-lists-fill-access-quota.md) Former access lists fill the hub's quota, and later revocations reach no hub
-- [29.12](29.12-emptied-node-trusts-revoked-token.md) An emptied node without its secret gives a revoked token all its rights
 - [30.10](30.10-answer-leaves-question-open.md) An answer goes to an obsolete question, and the task keeps showing the open one
 - [33.4](33.4-conflicting-send-blocks-successor.md) A restored sender's conflicting send blocks its stream while that sender is offline
 - [33.6](33.6-expired-import-fails-retry.md) An expired imported claim fails a new message with `retry`
 - [34.1](34.1-returning-hub-signs-revoked-key.md) A hub that is added again signs a revoked key
-- [34.2](34.2-forced-move-loses-access-list.md) A restored node's move from a removed hub lifts blocks and revives tokens
 - [34.3](34.3-unused-secret-hides-access-list.md) A `--replace-secret` that reaches no node makes a recovery lose the blocks
 - [34.4](34.4-token-revoked-before-upgrade-returns.md) A token that 0.1 revoked works again after a directory's restore
 - [34.6](34.6-envelopes-wait-for-removed-hub.md) Envelopes wait for a removed hub, and block their holder's removal
-- [34.10](34.10-new-cosigner-lacks-access-list.md) A new cosigner lacks the access list of a stopped node
 - [35.2](35.2-restore-revives-earlier-task-result.md) After a restore, a task shows the result of an earlier task with its key
 - [35.3](35.3-repeated-a2a-message-revives-task.md) A repeated A2A message revives a task that a restore has failed
 - [35.7](35.7-library-cannot-cancel-listed-message.md) A library cannot cancel a message that it lists as pending
@@ -304,6 +301,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [29.7](29.7-upgraded-node-adopts-other-secret.md) After `restore --empty`, an upgraded node accepts another node's secret
 - [29.8](29.8-killed-reset-removes-token.md) After a killed `token --reset`, the node does not start
 - [29.10](29.10-list-under-agent-key-is-lost.md) A rebuilt node misses the access list that it wrote under an agent's key
+- [29.12](29.12-emptied-node-trusts-revoked-token.md) An emptied node without its secret gives a revoked token all its rights
 - [30.1](30.1-earlier-handle-takes-next-task.md) The handle of a failed task returns the next task's result, or cancels that task
 - [30.2](30.2-update-repeats-earlier-tasks-update.md) An update is reported as delivered because an earlier task had the same one
 - [30.3](30.3-cached-outcome-of-earlier-send.md) `wait_for_outcome` returns the cached outcome of an earlier message with the same key
@@ -324,7 +322,9 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [33.2](33.2-damaged-message-blocks-successor.md) A damaged payload in an outbox blocks its stream while its sender is offline
 - [33.3](33.3-withdrawal-misses-copy-after-failover.md) A withdrawal replaces no stored copy after a failover of the sender's hub
 - [33.5](33.5-restore-revives-damaged-send.md) A sender's restore delivers a message that had failed as `payload_damaged`
+- [34.2](34.2-forced-move-loses-access-list.md) A restored node's move from a removed hub lifts blocks and revives tokens
 - [34.8](34.8-absent-hub-blocks-removal.md) A stopped hub without running nodes blocks the removal of its cosigners
+- [34.10](34.10-new-cosigner-lacks-access-list.md) A new cosigner lacks the access list of a stopped node
 - [34.11](34.11-node-returns-to-revoked-list.md) A node returns to an access list that it has revoked
 - [35.1](35.1-deferred-input-is-skipped.md) A task completes with a gap in its input
 - [35.4](35.4-answered-question-takes-next-answer.md) An answered question in the MCP inbox takes the next answer

@@ -23,8 +23,11 @@ def mark_known_bug(bug_id, value):
 
 
 def set_rule(node, access, address):
-    node.run_command("contact", access, address)
-    time.sleep(1)  # A hub does not confirm a write.
+    """Return whether the hubs have confirmed the rule, or None with a release before 0.4."""
+    result = json.loads(node.run_command("contact", access, address, "--json").stdout)
+    if "is_confirmed" not in result:
+        time.sleep(1)
+    return result.get("is_confirmed")
 
 
 def copy_node(node, backup, has_secret):
@@ -226,7 +229,6 @@ def test_revoked_token_lifts_no_block_at_an_emptied_node(cluster, is_offline):
     set_rule(node, "block", bob)
     snapshot = snapshot_directory(node)
     run_token_command(node, "--revoke", "leaked")
-    time.sleep(1)  # A hub does not confirm a write.
 
     restore_directory(node, snapshot)
     node.restore_backup(None)
@@ -264,7 +266,6 @@ def test_replaced_default_token_changes_no_rule_at_an_emptied_node(cluster):
     snapshot = snapshot_directory(node)
     run_token_command(node, "--reset")
     node.call_api("/v1/access-rules")
-    time.sleep(1)  # A hub does not confirm a write.
 
     restore_directory(node, snapshot)
     node.restore_backup(None)

@@ -41,7 +41,6 @@ def test_revoked_copy_changes_no_rule(cluster, mode, is_offline, restored_part):
     copy.start().wait_for_state("alice", "needs_secret")
     copy.run_command("contact", "allow", bob)
     copy.run_command("contact", "block", carol)
-    time.sleep(1)  # A hub does not confirm a write.
     copy.stop()
 
     node.stop()
@@ -70,7 +69,6 @@ def test_emptied_node_writes_the_lists_of_former_secrets(cluster):
     node.restore_backup(None)
     node.start().run_command("agent", "recover", "--all", *SECRET_OPTIONS)
     run_token_command(node, "--revoke", "leaked")
-    time.sleep(1)  # A hub does not confirm a write.
     restore_directory(node, snapshot)
     node.start().wait_for_state("alice", "needs_secret")
 
@@ -90,8 +88,7 @@ def test_block_wins_among_rules_without_revisions(cluster):
         change = {"rule": {"agent": None, "sender": None, "access": access}}
         line = json.dumps({"revision": 0, "change": change})
         (node.directory / "secrets/access.journal").write_text(line + "\n")
-        node.start().wait_until_ready()
-        time.sleep(1)  # A hub does not confirm a write.
+        assert node.start().call_api("/v1/access-state")["is_confirmed"]
 
     message = peer.send_message("bob", alice, "blocked")
 
@@ -110,8 +107,12 @@ def test_hub_that_missed_the_rotation_returns_no_rule_of_a_copy(cluster):
     cluster.hubs[0].start().wait_until_ready()
     for hub in cluster.hubs[1:]:
         hub.stop()
-    copy.start().run_command("contact", "allow", bob)
-    time.sleep(2)  # A hub does not confirm a write.
+    # The API of a restored node refuses this rule until its group has answered.
+    change = {"rule": {"agent": None, "sender": bob.split("@")[0], "access": "allow"}}
+    line = json.dumps({"revision": int(time.time() * 1000), "change": change})
+    (copy.directory / "secrets/access.journal").write_text(line + "\n")
+    assert len(copy.start().call_api("/v1/access-rules")["items"]) == 1
+    time.sleep(2)  # The copy tries to write its list.
     copy.stop()
 
     restore_directory(node, snapshot)

@@ -92,7 +92,6 @@ def test_revoked_tokens_of_former_lists_leave_space_for_a_later_block(cluster):
     assert_rule_returns(node, "block")
 
 
-@pytest.mark.known_bug("29.12")
 def test_replaced_default_token_changes_no_rule_at_an_emptied_node_without_hubs(cluster):
     node, _, _, bob = start_pair(cluster, has_proxies=True)
     remove_secret(cluster, node)
@@ -110,7 +109,6 @@ def test_replaced_default_token_changes_no_rule_at_an_emptied_node_without_hubs(
     assert_promise(status in (401, 503), f"status={status}")
 
 
-@pytest.mark.known_bug("34.2")
 def test_forced_move_after_a_rollback_in_place_retains_the_access_list(cluster):
     hubs = cluster.start_hubs(14)
     groups = {hub: {hub, *cluster.list_cosigners(hub)} for hub in hubs}

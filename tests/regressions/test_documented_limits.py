@@ -143,15 +143,22 @@ def test_accepted_untransmitted_message_is_delivered(cluster):
     assert_promise(outcome["state"] == "delivered", f"{outcome} alerts={sender.list_alerts()}")
 
 
-@pytest.mark.known_bug("3.6")
-def test_confirmed_block_survives_a_restore_of_the_directory(cluster):
+@pytest.mark.parametrize("is_cut_off_first", [False, True])
+def test_confirmed_block_survives_a_restore_of_the_directory(cluster, is_cut_off_first):
     sender, recipient, address = start_pair(cluster, 2, has_proxies=True)
     snapshot = snapshot_directory(recipient)
-    cluster.set_partition([recipient])
-    set_rule(recipient, "block", sender.get_agent("alice")["address"])
+    sender_address = sender.get_agent("alice")["address"]
+    if is_cut_off_first:
+        cluster.set_partition([recipient])
+        rule = {"agent": None, "sender": sender_address, "access": "block"}
+        assert recipient.send_request("/v1/access-rules", rule)[0] == 202
+        assert "only local" in recipient.run_command("contact", "block", sender_address).stderr
+        cluster.unblock_paths()
+        wait_until(lambda: recipient.call_api("/v1/access-state")["is_confirmed"], "a confirmation")
+    else:
+        assert set_rule(recipient, "block", sender_address)
     recipient.kill()
     restore_directory(recipient, snapshot)
-    cluster.unblock_paths()
     recipient.start().wait_for_state("bob", "attached", timeout=90)
 
     message = sender.send_message("alice", address, "blocked")

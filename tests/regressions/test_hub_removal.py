@@ -266,7 +266,7 @@ def test_new_cosigner_returns_the_access_list_of_a_stopped_node(cluster, is_repl
     assert_sender_is_blocked(node.start(), peer, alice)
 
 
-@pytest.mark.parametrize("replaced_count", [0, mark_known_bug("34.10", 5)])
+@pytest.mark.parametrize("replaced_count", [0, 5])
 def test_cosigners_replaced_without_the_home_hub_return_the_access_list(cluster, replaced_count):
     home_hub = cluster.start_hubs(11)[0]
     node, peer = cluster.start_node("node", home_hub), cluster.start_node("peer", home_hub)

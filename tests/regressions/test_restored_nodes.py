@@ -128,7 +128,6 @@ def test_directory_from_before_a_move_revives_no_token(cluster, is_in_place):
     # Only the new hub gets the revocation, as if the two groups were disjoint.
     cluster.set_partition([node, hubs[1]])
     run_token_command(node, "--revoke", "leaked")
-    time.sleep(1)  # A hub does not confirm a write.
     restore_directory(node, snapshot, is_in_place)
     hubs[1].stop()
     cluster.unblock_paths()

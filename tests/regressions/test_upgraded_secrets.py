@@ -56,7 +56,6 @@ def test_upgraded_node_writes_the_list_of_a_replaced_secret(cluster, release):
     node.run_command(*REPLACE_SECRET)
     upgrade_processes(cluster, [node, peer])
     run_token_command(node, "--revoke", "leaked")
-    time.sleep(1)  # A hub does not confirm a write.
 
     restore_directory(node, snapshot)
     node.start()

@@ -377,8 +377,14 @@ impl Client {
         self.get(&format!("/v1/directory?{query}")).await
     }
 
+    /// The rule applies at once. [`Self::confirm_access_state`] tells whether the hubs have it.
     pub async fn set_access_rule(&self, rule: &AccessRule) -> Result<AccessRule> {
         self.post("/v1/access-rules", rule, 0).await
+    }
+
+    /// Waits up to 3 s for the node's hubs to store all changes of rules and tokens so far.
+    pub async fn confirm_access_state(&self) -> Result<AccessState> {
+        self.get("/v1/access-state").await
     }
 
     pub async fn list_access_rules(&self, agent: Option<&Name>) -> Result<Vec<AccessRule>> {

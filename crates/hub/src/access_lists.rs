@@ -1,318 +1,282 @@
-//! Stores each node's encrypted access rules and revoked tokens, so that a restore of the node's whole
-//! directory does not undo them. Nodes write what a restored hub lacks, so hubs only forward writes.
+//! Serves each node's sealed access list from the quorum log of its group.
+//!
+//! The primary answers a read or a write once a later batch is confirmed. So a deposed primary answers
+//! nothing, and a view change loses no answered write. docs/protocol/access-lists.md gives the rules.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 
 use zoweave_protocol::limits::TARGET_BATCH_BYTES;
 use zoweave_protocol::wire::access::{
-    AccessCursor, AccessFrame, MAX_ACCESS_ENTRY_BYTES, SealedEntry,
+    AccessCursor, AccessFrame, COMPLETION_MARKER, MAX_ACCESS_ENTRY_BYTES, SealedEntry,
 };
+use zoweave_protocol::wire::feed::MAX_RECORD_BYTES;
 use zoweave_protocol::wire::{EarlyFrame, LinkError, split_into_batches};
-use zoweave_protocol::{Digest, HubId, InvitationId, codec};
-use zoweave_runtime::store::{Account, AccountKind, AdmissionError, Migration, Usage};
-use zoweave_runtime::{LinkId, Store, Table};
+use zoweave_protocol::{Digest, HubId, InvitationId};
+use zoweave_runtime::{LinkId, Store};
 
-use crate::access_backfill::BACKFILL_READER;
-use crate::access_relay::{AccessRelay, PageRequest};
-use crate::links::LinkRole;
+use crate::access_pages::{
+    Page, compute_page_index, derive_key_range, derive_page_key, scan_retained_entries,
+};
+use crate::limits::Limit;
 use crate::lookup::Limiter;
-use crate::{Context, table_ids};
+use crate::views::{BatchIndex, RecordKind, Views, measure_value};
+use crate::{Context, Event};
 
-/// The hub that forwarded a write, if any, and the invitation of the node.
-type Writer = (Option<HubId>, InvitationId);
-
-/// The list, the invitation and the slot.
-pub(crate) type EntryKey = (Digest, [u8; 8], Digest);
-
-const PAGE_ENTRY_COUNT: usize = 256;
+/// An answer to `ReadPage` ends once it has this many entries.
+const MIN_PAGE_ENTRY_COUNT: usize = 256;
 /// A node's batches are smaller, since an entry takes over 32 bytes.
 const MAX_WRITE_ENTRY_COUNT: usize = TARGET_BATCH_BYTES / 32;
-/// Per invitation: over twice the rules that a node admits.
-const QUOTA: Usage = Usage { item_count: 1 << 18, ..Usage::MAX };
+/// Per link. A node has one request for each of its lists, and further ones after a change of its key.
+const MAX_REQUEST_COUNT: usize = 64;
+/// About four times the size of 100,000 rules.
+const MAX_INVITATION_BYTES: u64 = 64 << 20;
+/// A batch costs about as much as this many reads.
+const READS_PER_REQUEST: usize = 16;
 
-/// By list, invitation and slot. A node with a new invitation reads the entries of its earlier ones,
-/// and no invitation overwrites another's.
-const ENTRIES: Table<EntryKey, SealedEntry> = Table::new(table_ids::ACCESS_ENTRIES_BY_LIST);
+#[derive(Default)]
+pub(crate) struct AccessLists {
+    /// Only the links with unanswered requests.
+    links: BTreeMap<LinkId, NodeLink>,
+    /// Whether a request may have become executable.
+    is_due: bool,
+}
 
-pub(crate) const ORDER_ENTRIES_BY_LIST: Migration = Migration {
-    format_version: 3,
-    name: "order_access_entries_by_list",
-    run_batch: |batch| {
-        batch.rewrite_rows(&FORMAT_2_ENTRIES, |store, key @ (invitation, list, slot), entry| {
-            store.delete(&FORMAT_2_ENTRIES, &key);
-            store.put(&ENTRIES, &(list, invitation, slot), &entry);
-        })
-    },
-};
-const FORMAT_2_ENTRIES: Table<([u8; 8], Digest, Digest), SealedEntry> =
-    Table::new(table_ids::ACCESS_ENTRIES);
+struct NodeLink {
+    home: HubId,
+    invitation: InvitationId,
+    /// Oldest first.
+    requests: VecDeque<Request>,
+}
 
-pub(crate) fn handle_frame(
-    context: &mut Context,
-    limiter: &mut Limiter,
-    relay: &mut AccessRelay,
-    link: LinkId,
-    frame: AccessFrame,
-) {
-    use LinkRole::{InboundHub, OutboundHub};
-    match (frame, context.links.get_role(link), context.links.get_invitation(link)) {
-        (AccessFrame::ReadPage { list, after }, ..) => {
-            // The node continues from `after` on its next link.
-            if !limiter.admit_request(context, link, 1) {
-                return context.io.close(link);
+struct Request {
+    number: u64,
+    list: Digest,
+    /// Absent in a read.
+    entries: Option<Vec<SealedEntry>>,
+    /// The batch that the answer awaits, and whether it has all of `entries`.
+    execution: Option<(BatchIndex, bool)>,
+}
+
+impl AccessLists {
+    pub fn handle_frame(
+        &mut self,
+        context: &mut Context,
+        (views, limiter): (&Views, &mut Limiter),
+        link: LinkId,
+        frame: AccessFrame,
+    ) {
+        let (number, list, entries) = match frame {
+            AccessFrame::Read { number, list } => (number, list, None),
+            AccessFrame::Write { number, list, entries } => (number, list, Some(entries)),
+            AccessFrame::ReadPage { list, after } if limiter.admit_request(context, link, 1) => {
+                let page = read_local_page(&context.io.store, views, list, after);
+                limiter.charge_reply(context, link, &page);
+                return context.io.send_early(link, EarlyFrame::new(page));
             }
-            let (entries, next) = read_page(&context.io.store, list, after);
-            let page = AccessFrame::Page { entries, next };
-            limiter.charge_reply(context, link, &page);
-            context.io.send_early(link, EarlyFrame::new(page));
-        }
-        (AccessFrame::RevokeInvitation { home, revocation }, ..) => {
-            context.handle_direct_revocation(link, home, revocation)
-        }
-        (AccessFrame::Read { list }, _, Some(_)) => send_list(context, link, list),
-        (AccessFrame::Write { list, entries }, _, Some(invitation)) => {
-            write_entries(context, link, (None, invitation), list, &entries);
-        }
-        (AccessFrame::WriteGroup { list, entries }, _, Some(invitation)) => {
-            if write_entries(context, link, (None, invitation), list, &entries) {
-                let home = context.links.get_node_home(link);
-                let group = home.and_then(|home| context.federation.get_group(home));
-                let frame = AccessFrame::ForwardedWrite { invitation, list, entries };
-                for member in Vec::from_iter(group.into_iter().flat_map(|group| group.members())) {
-                    context.send_early_to_hub(member, EarlyFrame::new(frame.clone()));
+            // The node continues from its cursor on its next link.
+            AccessFrame::ReadPage { .. } => return context.io.close(link),
+            AccessFrame::RevokeInvitation { home, revocation } => {
+                return context.handle_direct_revocation(link, home, revocation);
+            }
+            _ => return context.reject_frame(link, "Access"),
+        };
+        self.add_request(context, link, Request { number, list, entries, execution: None });
+    }
+
+    pub fn handle_event(&mut self, context: &mut Context, views: &Views, event: &Event) {
+        match *event {
+            Event::LinkClosed { link } => _ = self.links.remove(&link),
+            Event::ViewChanged { .. } => self.is_due = true,
+            // A later view of this hub executes them again.
+            Event::PrimaryEnded { home } => {
+                let nodes = self.links.values_mut().filter(|node| node.home == home);
+                nodes.flat_map(|node| &mut node.requests).for_each(|it| it.execution = None);
+                self.is_due = true;
+            }
+            Event::BatchConfirmed { home, batch } => self.links.retain(|&link, node| {
+                if node.home == home {
+                    node.send_answers(context, views, link, batch);
                 }
+                !node.requests.is_empty()
+            }),
+            _ => {}
+        }
+    }
+
+    pub fn flush(&mut self, context: &mut Context, views: &mut Views) {
+        if !std::mem::take(&mut self.is_due) {
+            return;
+        }
+        for NodeLink { home, invitation, requests } in self.links.values_mut() {
+            if views.get_serving_view(*home).is_none() {
+                continue;
+            }
+            for request in requests.iter_mut().filter(|request| request.execution.is_none()) {
+                let is_stored = request.entries.as_ref().is_none_or(|entries| {
+                    write_entries(context, views, (*home, *invitation), request.list, entries)
+                });
+                let batch = views.require_batch(context.io.now.monotonic, *home);
+                request.execution = batch.map(|batch| (batch, is_stored));
             }
         }
-        (AccessFrame::ForwardedWrite { invitation, list, entries }, Some(InboundHub(hub)), _) => {
-            write_entries(context, link, (Some(hub), invitation), list, &entries);
+    }
+
+    fn add_request(&mut self, context: &mut Context, link: LinkId, request: Request) {
+        let home = context.links.get_node_home(link);
+        let invitation = home.and_then(|home| context.links.get_invitation_from(home, link));
+        let Some((home, invitation)) = home.zip(invitation) else {
+            return context.reject_frame(link, "Access");
+        };
+        let entries = request.entries.as_deref().unwrap_or_default();
+        let length = entries.iter().map(|entry| entry.ciphertext.len()).max().unwrap_or(0);
+        let request_count = 1 + self.links.get(&link).map_or(0, |node| node.requests.len());
+        let check =
+            LinkError::check_limit("bytes in an access entry", length, MAX_ACCESS_ENTRY_BYTES)
+                .and(LinkError::check_limit("access entries", entries.len(), MAX_WRITE_ENTRY_COUNT))
+                .and(LinkError::check_limit("access requests", request_count, MAX_REQUEST_COUNT));
+        if let Err(error) = check {
+            context.reject_link(link, error);
+        } else if context.charge_reads(link, READS_PER_REQUEST + entries.len()) {
+            let node = NodeLink { home, invitation, requests: VecDeque::new() };
+            self.links.entry(link).or_insert(node).requests.push_back(request);
+            self.is_due = true;
         }
-        (AccessFrame::ReadMemberPage { member, list, after }, _, Some(_)) => {
-            relay.start_read(context, link, member, PageRequest { list, after })
-        }
-        (AccessFrame::ForwardedRead { reader, list, after }, Some(InboundHub(_)), _) => {
-            let (entries, next) = read_page(&context.io.store, list, after);
-            let page = AccessFrame::ForwardedPage { reader, list, entries, next };
-            match reader {
-                BACKFILL_READER => context.io.send(link, page),
-                _ => context.io.send_early(link, EarlyFrame::new(page)),
-            }
-        }
-        (AccessFrame::ForwardedPage { reader, list, entries, next }, Some(OutboundHub(hub)), _) => {
-            if check_entries(context, link, &entries, PAGE_ENTRY_COUNT) {
-                relay.relay_page(context, (LinkId(reader), hub, list), entries, next)
-            }
-        }
-        _ => context.reject_frame(link, "Access"),
     }
 }
 
-fn send_list(context: &mut Context, link: LinkId, list: Digest) {
-    let rows = context.io.store.scan_prefix(&ENTRIES, &list, usize::MAX);
-    if context.charge_reads(link, 1 + rows.len()) {
-        let batches = split_into_batches(rows.into_iter().map(|(_, entry)| entry));
-        for (entries, is_last) in batches.map(|batch| (batch, false)).chain([(Vec::new(), true)]) {
-            let frame = AccessFrame::Entries { list, entries, is_last };
-            context.io.send_early(link, EarlyFrame::new(frame));
+impl NodeLink {
+    fn send_answers(
+        &mut self,
+        context: &mut Context,
+        views: &Views,
+        link: LinkId,
+        batch: BatchIndex,
+    ) {
+        let is_confirmed =
+            |request: &mut Request| request.execution.is_some_and(|(awaited, _)| awaited <= batch);
+        while let Some(Request { number, list, entries, execution }) =
+            self.requests.pop_front_if(is_confirmed)
+        {
+            if entries.is_some() {
+                let is_stored = execution.is_some_and(|(_, is_stored)| is_stored);
+                let answer = AccessFrame::Written { number, is_stored };
+                context.io.send_early(link, EarlyFrame::new(answer));
+                continue;
+            }
+            let (own, others) = self.read_list(&context.io.store, views, list);
+            if !context.charge_reads(link, own.len() + others.len()) {
+                return self.requests.clear();
+            }
+            let own = split_into_batches(own).map(|entries| (entries, true, false));
+            let others = split_into_batches(others).map(|entries| (entries, false, false));
+            for (entries, is_own, is_last) in own.chain(others).chain([(Vec::new(), false, true)]) {
+                let answer = AccessFrame::Entries { number, entries, is_own, is_last };
+                context.io.send_early(link, EarlyFrame::new(answer));
+            }
         }
+    }
+
+    /// Returns the entries of this link's invitation in the log, and all others.
+    fn read_list(
+        &self,
+        store: &Store,
+        views: &Views,
+        list: Digest,
+    ) -> (Vec<SealedEntry>, Vec<SealedEntry>) {
+        let (mut own, mut others) = (Vec::new(), Vec::new());
+        for (_, record) in views.scan_records(store, self.home, derive_key_range(list)) {
+            let entries = if record.owner == self.invitation { &mut own } else { &mut others };
+            entries.extend(Page::from_record(list, Some(&record)).into_entries());
+        }
+        if !own.contains(&COMPLETION_MARKER) {
+            others.extend(scan_retained_entries(store, list, None, usize::MAX).map(|row| row.1));
+        }
+        (own, others)
     }
 }
 
-/// Closes `link` and returns false if there are over `max_count` entries, or one is too large.
-fn check_entries(
-    context: &mut Context,
-    link: LinkId,
-    entries: &[SealedEntry],
-    max_count: usize,
-) -> bool {
-    let length = entries.iter().map(|entry| entry.ciphertext.len()).max().unwrap_or(0);
-    LinkError::check_limit("bytes in an access entry", length, MAX_ACCESS_ENTRY_BYTES)
-        .and(LinkError::check_limit("access entries", entries.len(), max_count))
-        .map_err(|error| context.reject_link(link, error))
-        .is_ok()
-}
-
-/// Returns false if it has closed `link`.
+/// Returns whether all entries were within the limits. A page that does not grow always is.
 fn write_entries(
     context: &mut Context,
-    link: LinkId,
-    writer: Writer,
+    views: &mut Views,
+    (home, invitation): (HubId, InvitationId),
     list: Digest,
     entries: &[SealedEntry],
 ) -> bool {
-    if !check_entries(context, link, entries, MAX_WRITE_ENTRY_COUNT)
-        || !context.charge_reads(link, entries.len())
+    let mut entries = Vec::from_iter(entries);
+    entries.sort_by_key(|entry| entry.slot);
+    let mut usage = views.measure_records(home, RecordKind::AccessPage, invitation);
+    let group_quota = context.config.quotas.group_bytes.0 / 2;
+    let mut is_stored = true;
+    for entries in entries
+        .chunk_by(|first, second| compute_page_index(first.slot) == compute_page_index(second.slot))
     {
-        return false;
-    }
-    let (store, (forwarder, invitation)) = (&mut context.io.store, writer);
-    let results = entries.iter().map(|entry| store_entry(store, writer, list, entry));
-    if let Err(error) = results.fold(Ok(()), Result::and) {
-        tracing::warn!(%invitation, %error, "cannot store a node's access entry");
-        if forwarder.is_none() {
-            context.io.send(link, AccessFrame::WriteRefused);
+        let key = derive_page_key(list, invitation, compute_page_index(entries[0].slot));
+        let record = views.read_record(&context.io.store, home, key);
+        let mut page = Page::from_record(list, record.as_ref());
+        entries.iter().for_each(|entry| page.merge_entry(entry));
+        let (old_value, value) =
+            (record.map(|it| it.value).unwrap_or_default(), page.encode_value());
+        let growth = measure_value(&value).saturating_sub(measure_value(&old_value));
+        // An invitation takes no more than it leaves, so that none fills the group's quota.
+        let owner_quota = group_quota.saturating_sub(usage.total_bytes).min(MAX_INVITATION_BYTES);
+        if growth > 0
+            && (value.len() > MAX_RECORD_BYTES
+                || usage.owner_bytes + growth > owner_quota
+                || context.io.store.check_levels([], growth).is_err())
+        {
+            is_stored = false;
+        } else if value != old_value {
+            usage.add_bytes(growth);
+            views.write_record(context.io.now.monotonic, home, key, invitation, value);
         }
     }
-    true
+    if !is_stored {
+        let detail =
+            format!("no space for the access list of invitation {invitation} of hub {home}");
+        context.report_limit(Limit::GroupBytes, detail);
+    }
+    is_stored
 }
 
-/// Returns the entries after `after`, and the cursor of the next page.
-fn read_page(
+/// Continues through this hub's copies of the list: those in its logs, and then the retained entries.
+fn read_local_page(
     store: &Store,
+    views: &Views,
     list: Digest,
     after: Option<AccessCursor>,
-) -> (Vec<SealedEntry>, Option<AccessCursor>) {
-    let build_key = |(invitation, slot): AccessCursor| (list, invitation.0, slot);
-    let start = after.map_or(Bound::Included((InvitationId::MIN, Digest::MIN)), Bound::Excluded);
-    let end = Bound::Included(build_key((InvitationId::MAX, Digest::MAX)));
-    let rows = store.scan(&ENTRIES, (start.map(build_key), end), PAGE_ENTRY_COUNT);
-    let last_row = rows.get(PAGE_ENTRY_COUNT - 1);
-    let next = last_row.map(|&((_, invitation, slot), _)| (InvitationId(invitation), slot));
-    (rows.into_iter().map(|(_, entry)| entry).collect(), next)
-}
-
-/// Returns the frames that forward what nodes have written here in the page of rows after `after`, and
-/// the cursor of the next page.
-pub(crate) fn build_backfill_writes(
-    store: &Store,
-    after: Option<EntryKey>,
-) -> (Vec<AccessFrame>, Option<EntryKey>) {
-    let start = after.map_or(Bound::Unbounded, Bound::Excluded);
-    let rows = store.scan(&ENTRIES, (start, Bound::Unbounded), PAGE_ENTRY_COUNT);
-    let runs = rows.chunk_by(|(first, _), (second, _)| (first.0, first.1) == (second.0, second.1));
-    let writes = runs.filter_map(|run| {
-        let (list, id, _) = run[0].0;
-        let invitation = InvitationId(id);
-        (store.get_usage(&build_account((None, invitation))).item_count > 0).then(|| {
-            let entries = run.iter().map(|(_, entry)| entry.clone()).collect();
-            AccessFrame::ForwardedWrite { invitation, list, entries }
-        })
-    });
-    (writes.collect(), rows.get(PAGE_ENTRY_COUNT - 1).map(|(key, _)| *key))
-}
-
-fn build_account((forwarder, invitation): Writer) -> Account {
-    let mut lists = Account::root().child(AccountKind("access lists"), &());
-    if let Some(hub) = forwarder {
-        lists = lists.child(AccountKind("forwarding hub"), &hub);
-    }
-    lists.child(AccountKind("invitation"), &invitation.0).with_quota(QUOTA)
-}
-
-fn store_entry(
-    store: &mut Store,
-    writer @ (forwarder, mut invitation): Writer,
-    list: Digest,
-    entry: &SealedEntry,
-) -> Result<(), AdmissionError> {
-    // A hub can name any invitation, so its writes have their own rows and their own share.
-    if forwarder.is_some() {
-        invitation.0.copy_from_slice(&Digest::hash_bytes(&codec::encode(&writer)).0[..8]);
-    }
-    let key = (list, invitation.0, entry.slot);
-    let stored_revision = store.get(&ENTRIES, &key).map(|stored| stored.revision);
-    let account = build_account((forwarder, invitation));
-    if entry.ciphertext.is_empty() {
-        if stored_revision.is_some_and(|revision| revision <= entry.revision) {
-            store.delete(&ENTRIES, &key);
-            store.release_account(&account, MAX_ACCESS_ENTRY_BYTES as u64);
+) -> AccessFrame {
+    let (mut entries, range) = (Vec::new(), derive_key_range(list));
+    let (first_home, first_start, retained_after) = match after {
+        None => (Some(HubId::MIN), Bound::Included(*range.start()), None),
+        Some(AccessCursor::Log { home, key }) if range.contains(&key) => {
+            (Some(home), Bound::Excluded(key), None)
         }
-        return Ok(());
-    }
-    if stored_revision.is_none() {
-        store.check_admission(&account, MAX_ACCESS_ENTRY_BYTES as u64)?;
-        store.charge_account(&account, MAX_ACCESS_ENTRY_BYTES as u64);
-    }
-    if stored_revision < Some(entry.revision) {
-        store.put(&ENTRIES, &key, entry);
-    }
-    Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn pages_cover_each_entry_of_one_list_once() {
-        let (mut store, list) = (Store::in_memory(), Digest([7; 32]));
-        for revision in 0..600_u64 {
-            let entry = SealedEntry { slot: list, revision, ciphertext: "sealed".into() };
-            for list in [Digest::MIN, list, Digest::MAX] {
-                store.put(&ENTRIES, &(list, revision.to_be_bytes(), entry.slot), &entry);
+        Some(AccessCursor::Log { .. }) => (None, Bound::Unbounded, None),
+        Some(AccessCursor::Retained { writer, slot }) => {
+            (None, Bound::Unbounded, Some((writer.0, slot)))
+        }
+    };
+    let mut homes = Vec::from_iter(views.list_homes());
+    homes.retain(|home| first_home.is_some_and(|first| first <= *home));
+    homes.sort();
+    for home in homes {
+        let start =
+            if Some(home) == first_home { first_start } else { Bound::Included(*range.start()) };
+        for (key, record) in views.scan_records(store, home, (start, Bound::Included(*range.end())))
+        {
+            entries.extend(Page::from_record(list, Some(&record)).into_entries());
+            if entries.len() >= MIN_PAGE_ENTRY_COUNT {
+                return AccessFrame::Page { entries, next: Some(AccessCursor::Log { home, key }) };
             }
         }
-        let (mut revisions, mut cursor) = (Vec::new(), Some(None));
-        while let Some(after) = cursor {
-            let (entries, next) = read_page(&store, list, after);
-            revisions.extend(entries.iter().map(|entry| entry.revision));
-            cursor = next.map(Some);
-        }
-        assert_eq!(revisions, Vec::from_iter(0..600));
     }
-
-    #[test]
-    fn forwarded_entry_replaces_none_of_another_writer() {
-        let (mut store, list, invitation) =
-            (Store::in_memory(), Digest([7; 32]), InvitationId::MIN);
-        for (revision, forwarder) in (0..).zip([None, Some(HubId::MIN), Some(HubId::MAX)]) {
-            let entry = SealedEntry { slot: list, revision, ciphertext: "sealed".into() };
-            store_entry(&mut store, (forwarder, invitation), list, &entry).unwrap();
-        }
-        assert_eq!(read_page(&store, list, None).0.len(), 3);
-    }
-
-    #[test]
-    fn backfill_covers_each_entry_of_a_node_once_and_no_forwarded_entry() {
-        let mut store = Store::in_memory();
-        for revision in 0..600_u64 {
-            let (list, slot) =
-                (Digest([revision as u8 % 3; 32]), Digest::hash_bytes(&revision.to_le_bytes()));
-            let entry = SealedEntry { slot, revision, ciphertext: "sealed".into() };
-            for forwarder in [None, Some(HubId::MIN)] {
-                store_entry(&mut store, (forwarder, InvitationId::MIN), list, &entry).unwrap();
-            }
-        }
-        let (mut revisions, mut cursor) = (Vec::new(), Some(None));
-        while let Some(after) = cursor {
-            let (writes, next) = build_backfill_writes(&store, after);
-            for write in writes {
-                let AccessFrame::ForwardedWrite { entries, .. } = write else {
-                    panic!("{write:?}")
-                };
-                revisions.extend(entries.iter().map(|entry| entry.revision));
-            }
-            cursor = next.map(Some);
-        }
-        revisions.sort_unstable();
-        assert_eq!(revisions, Vec::from_iter(0..600));
-    }
-
-    #[test]
-    fn deletion_spares_a_later_revision_and_other_writers() {
-        let (mut store, list) = (Store::in_memory(), Digest([7; 32]));
-        let writers = [InvitationId::MIN, InvitationId::MAX].map(|invitation| (None, invitation));
-        for writer in writers {
-            let entry = SealedEntry { slot: list, revision: 2, ciphertext: "sealed".into() };
-            store_entry(&mut store, writer, list, &entry).unwrap();
-        }
-        for (revision, expected_count) in [(1, 2), (2, 1), (3, 1)] {
-            let deletion = SealedEntry { slot: list, revision, ciphertext: "".into() };
-            store_entry(&mut store, writers[0], list, &deletion).unwrap();
-            assert_eq!(read_page(&store, list, None).0.len(), expected_count);
-            let usage = store.get_usage(&Account::root().child(AccountKind("access lists"), &()));
-            assert_eq!(usage.item_count, expected_count as u64);
-        }
-    }
-
-    #[test]
-    fn migration_keeps_the_entries_of_each_invitation() {
-        let (mut store, list, slot) = (Store::in_memory(), Digest([7; 32]), Digest([8; 32]));
-        let entry = SealedEntry { slot, revision: 1, ciphertext: "sealed".into() };
-        for invitation in [[1; 8], [2; 8]] {
-            store.put(&FORMAT_2_ENTRIES, &(invitation, list, slot), &entry);
-        }
-        ORDER_ENTRIES_BY_LIST.run_to_completion(&mut store);
-        let expected = [[1; 8], [2; 8]].map(|invitation| ((list, invitation, slot), entry.clone()));
-        assert_eq!(store.scan_prefix(&ENTRIES, &list, usize::MAX), expected);
-    }
+    let rows =
+        Vec::from_iter(scan_retained_entries(store, list, retained_after, MIN_PAGE_ENTRY_COUNT));
+    let last_row = rows.get(MIN_PAGE_ENTRY_COUNT - 1);
+    let next = last_row
+        .map(|&((writer, slot), _)| AccessCursor::Retained { writer: InvitationId(writer), slot });
+    entries.extend(rows.into_iter().map(|(_, entry)| entry));
+    AccessFrame::Page { entries, next }
 }

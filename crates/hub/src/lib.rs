@@ -2,9 +2,8 @@
 //!
 //! [`Hub`] is a state machine without I/O. The server and the simulator both drive it.
 
-mod access_backfill;
 mod access_lists;
-mod access_relay;
+mod access_pages;
 pub mod broadcast;
 mod clocks;
 pub mod command;

@@ -1,11 +1,10 @@
 //! The hub's state machine: routes inputs and events to its components.
 
-use zoweave_protocol::wire::{AccessFrame, BroadcastFrame, LookupFrame};
+use zoweave_protocol::wire::{BroadcastFrame, LookupFrame};
 use zoweave_protocol::{Frame, Instant};
 use zoweave_runtime::machine::{Input, Io, LinkId, Machine, RequestId};
 
-use crate::access_backfill::{AccessBackfill, BACKFILL_READER};
-use crate::access_relay::AccessRelay;
+use crate::access_lists::AccessLists;
 use crate::broadcast::Broadcast;
 use crate::context::SharedState;
 use crate::directory::Directory;
@@ -38,8 +37,7 @@ pub(crate) struct Components {
     pub relay: Relay,
     federation: FederationUpdates,
     directory: Directory,
-    access_relay: AccessRelay,
-    access_backfill: AccessBackfill,
+    access_lists: AccessLists,
     node_restores: NodeRestoreAlerts,
     duplicates: DuplicateDetector,
     pub health: HealthMonitor,
@@ -119,8 +117,7 @@ impl Components {
             relay: Relay::start(context),
             federation: FederationUpdates::start(context),
             directory: Directory::default(),
-            access_relay: AccessRelay::default(),
-            access_backfill: AccessBackfill::default(),
+            access_lists: AccessLists::default(),
             node_restores: NodeRestoreAlerts::default(),
             duplicates: DuplicateDetector::default(),
             health: HealthMonitor::start(context),
@@ -175,12 +172,9 @@ impl Components {
             }
             Frame::Error(error) => context.handle_link_error(link, error),
             Frame::DuplicateHub(report) => self.duplicates.handle_report(context, link, report),
-            Frame::Access(AccessFrame::ForwardedPage { reader: BACKFILL_READER, .. }) => {
-                self.access_backfill.handle_acknowledgement(context, link)
-            }
             Frame::Access(frame) => {
-                let (limiter, relay) = (&mut self.lookup.limiter, &mut self.access_relay);
-                crate::access_lists::handle_frame(context, limiter, relay, link, frame)
+                let services = (&self.views, &mut self.lookup.limiter);
+                self.access_lists.handle_frame(context, services, link, frame)
             }
             Frame::Group(frame) => {
                 self.duplicates.record_group_frame(link);
@@ -281,8 +275,7 @@ impl Components {
             self.sessions.handle_event(context, &mut self.witness, &mut self.views, &event);
             self.registers.handle_event(context, &self.views, &event);
             self.relay.handle_event(context, &event);
-            self.access_relay.handle_event(context, &event);
-            self.access_backfill.handle_event(context, &event);
+            self.access_lists.handle_event(context, &self.views, &event);
             self.node_restores.handle_event(context, &self.witness, &event);
             self.duplicates.handle_event(&event);
             self.health.handle_event(context, &event);
@@ -293,6 +286,7 @@ impl Components {
     fn flush(&mut self, context: &mut Context) {
         self.federation.updater.flush(context.io, context.federation);
         self.registers.flush(context, &mut self.views);
+        self.access_lists.flush(context, &mut self.views);
         self.sessions.flush(context, &mut self.witness, &mut self.views);
         self.views.flush(context, &mut self.witness);
         self.lookup.flush(context, &mut self.witness, &mut self.broadcast);

@@ -12,7 +12,7 @@ pub const MIGRATIONS: &[Migration] = &[
     crate::relay::migrations::MOVE_ENVELOPES_TO_STREAMS,
     crate::relay::migrations::DELETE_RELAY_USAGE,
     crate::directory::CARD_MIGRATION,
-    crate::access_lists::ORDER_ENTRIES_BY_LIST,
+    crate::access_pages::ORDER_ENTRIES_BY_LIST,
     crate::witness::GROUP_COUNTER_MIGRATION,
     crate::witness::SIGNED_COUNTER_MIGRATION,
     crate::directory::CARD_WORD_MIGRATION,

@@ -96,6 +96,7 @@ define_union! {
         Contact(Contact),
         ContactPage(Page<Contact>),
         AccessRule(AccessRule),
+        AccessState(AccessState),
         AccessRulePage(Page<AccessRule>),
         Listing(Listing),
         Search(SearchResponse),
@@ -278,6 +279,9 @@ pub enum ContactsCommand {
     /// [`Reply::AccessRulePage`]. The node first reads what other processes have added to its access
     /// journal.
     ListAccessRules(ListQuery),
+    /// [`Reply::AccessState`], once the node's groups have all earlier changes of rules and tokens, or
+    /// fail to confirm them. It also reads the access journal first.
+    ConfirmAccessState,
 }
 
 #[derive(Debug, Clone)]

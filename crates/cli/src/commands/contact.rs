@@ -1,11 +1,18 @@
 //! `zoweave contact`: aliases, and the allow and block lists.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use zoweave_client::Client;
-use zoweave_client::types::{Access, AccessRule, AddContactRequest, Address, Contact, Name};
+use zoweave_client::types::{
+    Access, AccessRule, AccessState, AddContactRequest, Address, Contact, Name,
+};
 
 use super::directory::DirectoryCommand;
 use crate::output::{Output, format_optional, format_rows};
+
+/// A node holds the call for up to 3 s after its start, and then waits as long for its hubs.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(7);
 
 #[derive(Debug, clap::Subcommand)]
 pub enum ContactCommand {
@@ -92,8 +99,32 @@ impl RuleArguments {
         let rule = client
             .set_access_rule(&AccessRule { agent: self.agent, sender: self.sender, access })
             .await?;
-        output.print(&rule, format_rules([&rule]))
+        let is_confirmed = confirm_access_change(client).await;
+        output.print(&RuleChange { rule: &rule, is_confirmed }, format_rules([&rule]))
     }
+}
+
+#[derive(serde::Serialize)]
+struct RuleChange<'a> {
+    #[serde(flatten)]
+    rule: &'a AccessRule,
+    is_confirmed: bool,
+}
+
+/// Returns whether the node's hubs store all changes of its rules and tokens, and otherwise warns.
+pub(super) async fn confirm_access_change(client: &Client) -> bool {
+    let cause =
+        match tokio::time::timeout(CONFIRMATION_TIMEOUT, client.confirm_access_state()).await {
+            Ok(Ok(AccessState { is_confirmed: true })) => return true,
+            Ok(Ok(_)) => "the node's hubs have not confirmed it".to_owned(),
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => "the node did not answer".to_owned(),
+        };
+    eprintln!(
+        "warning: the change applies, but is only local so far ({cause}). Until the node has sent it \
+         to its hubs, a restore of its whole directory undoes it."
+    );
+    false
 }
 
 fn format_contacts<'a>(contacts: impl IntoIterator<Item = &'a Contact>) -> String {

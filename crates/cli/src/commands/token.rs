@@ -1,7 +1,6 @@
 //! `zoweave node token`: the API's bearer tokens. A running node applies each change at once.
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::Result;
 use serde_json::json;
@@ -9,10 +8,9 @@ use zoweave_node::server::NodeDirectory;
 use zoweave_protocol::Name;
 use zoweave_runtime::http::format_local_url;
 
+use super::contact::confirm_access_change;
 use super::replica::{replicate_secrets, require_active_replica};
 use crate::output::{Output, format_optional, format_rows, quote_shell_word};
-
-const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, clap::Args)]
 pub struct TokenArguments {
@@ -53,37 +51,27 @@ impl TokenArguments {
         let term = if is_change { require_active_replica(&directory).await? } else { None };
         if let Some(name) = self.revoke {
             tokens.revoke_token(name.clone())?;
-            announce_revocation(&directory).await?;
+            let is_confirmed = confirm_access_change(&directory.create_client()?).await;
             replicate_secrets(&directory, term).await?;
-            return output.print(&json!({ "revoked": name }), format_args!("Revoked {name}."));
+            let result = json!({ "revoked": name, "is_confirmed": is_confirmed });
+            return output.print(&result, format_args!("Revoked {name}."));
         }
         let token = match self.create {
             Some(name) => tokens.create_token(name, self.agent)?,
             None if self.reset => tokens.reset_default_token()?,
             None => tokens.read_default_token()?,
         };
+        let url = format_local_url(directory.listen);
+        let mut result = json!({ "url": url, "token": token });
         if self.reset {
-            announce_revocation(&directory).await?;
+            result["is_confirmed"] =
+                confirm_access_change(&directory.create_client()?).await.into();
         }
         if is_change {
             replicate_secrets(&directory, term).await?;
         }
-        let url = format_local_url(directory.listen);
         let [quoted_url, quoted_token] = [&url, &token].map(|word| quote_shell_word(word));
         let command = format!("export ZOWEAVE_URL={quoted_url} ZOWEAVE_TOKEN={quoted_token}");
-        output
-            .print(&json!({ "url": url, "token": token }), if self.env { &command } else { &token })
+        output.print(&result, if self.env { &command } else { &token })
     }
-}
-
-/// Has a running node read its access journal, and send the revocation to its hubs.
-async fn announce_revocation(directory: &NodeDirectory) -> Result<()> {
-    let client = directory.create_client()?;
-    let request = client.get::<serde_json::Value>("/v1/access-rules?limit=1");
-    if !matches!(tokio::time::timeout(ANNOUNCEMENT_TIMEOUT, request).await, Ok(Ok(_))) {
-        eprintln!(
-            "The node did not answer. Until it next runs, only secrets/ records the revocation."
-        );
-    }
-    Ok(())
 }

@@ -35,6 +35,14 @@ pub enum Access {
 
 zoweave_types::implement_display_from_serde!(Access);
 
+/// Whether the changes of a node's access rules and tokens would survive the loss of its directory.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AccessState {
+    /// Whether a majority of the hubs in each of the node's groups stores all changes so far. The node
+    /// applies them in either case, and sends them once it reaches those hubs.
+    pub is_confirmed: bool,
+}
+
 /// An entry of an allow or block list. The first rule that exists decides: for this agent and
 /// sender, for this sender, for this agent, for neither. With no rule, a message is allowed.
 ///

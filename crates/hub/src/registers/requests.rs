@@ -8,7 +8,10 @@ use zoweave_runtime::LinkId;
 use super::{RegisterKey, Registers, derive_record_key, read_register};
 use crate::Context;
 use crate::limits::Limit;
-use crate::views::{BatchIndex, Views};
+use crate::views::{BatchIndex, RecordKind, Views, measure_value};
+
+/// About 1,300 registers.
+const MAX_INVITATION_BYTES: u64 = 1 << 20;
 
 pub(super) struct Request {
     pub change: Option<RegisterChange>,
@@ -118,13 +121,21 @@ impl Registers {
         stored: Option<&Register>,
     ) -> Result<(), RegisterRefusal> {
         let (key @ (home, id), invitation) = (self.links[&link].key, self.links[&link].invitation);
-        let value = codec::encode(register);
-        if !views.write_record(context, home, derive_record_key(id), invitation, value) {
+        let (record_key, value) = (derive_record_key(id), codec::encode(register));
+        let owner = views.read_record(&context.io.store, home, record_key).map(|it| it.owner);
+        let mut usage = views.measure_records(home, RecordKind::Register, invitation);
+        usage.add_bytes(measure_value(&value));
+        if owner.is_none()
+            && (usage.owner_bytes > MAX_INVITATION_BYTES
+                || usage.total_bytes > context.config.quotas.group_bytes.0 / 8)
+        {
             let detail =
                 format!("invitation {invitation} of hub {home} may create no more registers");
             context.report_limit(Limit::GroupBytes, detail);
             return Err(RegisterRefusal::LimitExceeded);
         }
+        let owner = owner.unwrap_or(invitation);
+        views.write_record(context.io.now.monotonic, home, record_key, owner, value);
         if stored.is_none_or(|stored| stored.term < register.term) {
             let (term, replica) = (register.term, register.active.key);
             tracing::info!(register = %id, term, %replica, ?kind, "a replica begins a term");

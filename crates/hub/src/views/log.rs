@@ -22,6 +22,7 @@ use zoweave_runtime::{Io, Store, Table};
 use super::heads::{Head, HeadIndex, ScanCursor, hash_summary};
 use super::recent_batches::RecentBatches;
 use super::records::{RECORDS, RecordIndex};
+use crate::access_pages::{is_page_key, retain_entries};
 use crate::relay::Quotas;
 use crate::{Context, Reply, table_ids};
 
@@ -242,8 +243,7 @@ impl SessionLog {
         loop {
             let head = self.heads.find_head(ScanCursor::default(), |_| true);
             let agents = head.into_iter().map(|(agent, ..)| EntryKey::Session(agent));
-            let records =
-                self.records.list_versions(Digest::MIN).map(|(key, _)| EntryKey::Record(key));
+            let records = self.records.list_versions(..).map(|(key, _)| EntryKey::Record(key));
             let Some(key) = agents.chain(records).next() else { return true };
             if !io.budget.try_charge(LOG_JOB, Cost::of_rows(1)) {
                 return false;
@@ -280,7 +280,7 @@ impl SessionLog {
         let is_in_bucket = move |(key, _): &(EntryKey, _)| key.bucket() == bucket;
         let sessions = (self.heads.list_summaries(bucket))
             .map(|(agent, summary)| (EntryKey::Session(agent), EntrySummary::Session(summary)));
-        let records = (self.records.list_versions(Digest(first.0)))
+        let records = (self.records.list_versions(Digest(first.0)..))
             .map(|(key, version)| (EntryKey::Record(key), EntrySummary::Record(version)));
         sessions.chain(records.take_while(is_in_bucket))
     }
@@ -342,7 +342,7 @@ impl SessionLog {
                 if self.admits_record(&record) =>
             {
                 if !is_merged || self.records.get_version(key) < Some(record.version) {
-                    self.write_record(io, key, Some(&record));
+                    self.replace_record(io, key, Some(&record));
                 }
             }
             _ => return None,
@@ -363,16 +363,22 @@ impl SessionLog {
         self.records.read_record(store, self.home, key)
     }
 
-    /// What a primary admits in new records. That leaves its followers room for the records' growth.
-    pub fn get_record_quota(&self) -> u64 {
-        self.quota_bytes / 8
+    fn admits_record(&self, record: &LogRecord) -> bool {
+        record.value.len() <= MAX_RECORD_BYTES && self.records.sum_bytes() <= self.quota_bytes
     }
 
-    fn admits_record(&self, record: &LogRecord) -> bool {
-        record.value.len() <= MAX_RECORD_BYTES && self.records.total_bytes <= self.quota_bytes
+    /// Changes a record other than by a batch, so the group may have lost the previous value.
+    fn replace_record(&mut self, io: &mut Io<Reply>, key: Digest, record: Option<&LogRecord>) {
+        if is_page_key(key)
+            && let Some(previous) = self.read_record(&io.store, key)
+        {
+            retain_entries(&mut io.store, self.home, &previous, record);
+        }
+        self.write_record(io, key, record);
     }
 
     fn write_record(&mut self, io: &mut Io<Reply>, key: Digest, record: Option<&LogRecord>) {
+        let record = record.filter(|record| !record.value.is_empty());
         match record {
             Some(record) => io.store.put(&RECORDS, &(self.home, key), record),
             None => io.store.delete(&RECORDS, &(self.home, key)),
@@ -520,7 +526,7 @@ impl SessionLog {
     fn delete_entry(&mut self, io: &mut Io<Reply>, key: EntryKey) {
         let agent = match key {
             EntryKey::Session(agent) => agent,
-            EntryKey::Record(key) => return self.write_record(io, key, None),
+            EntryKey::Record(key) => return self.replace_record(io, key, None),
         };
         if let Some(mut head) = self.heads.get_head(agent) {
             self.remove_claims(io, agent, &mut head, |_, _| true);

@@ -41,6 +41,8 @@ mod stored_logs;
 mod subscribers;
 mod voter;
 
+use std::ops::RangeBounds;
+
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::mutation::{self, Rule};
@@ -52,6 +54,7 @@ use zoweave_runtime::{LinkId, Store};
 
 pub use self::measurement::Resource;
 use self::member::Member;
+pub use self::records::{RecordKind, RecordUsage, measure_value};
 pub use self::replication::BatchIndex;
 use self::requests::InboundRequest;
 use self::roles::Eligibility;
@@ -182,18 +185,48 @@ impl Views {
         self.members.get(&home)?.read_record(store, key)
     }
 
-    /// Replaces a record in the next batch. A new one is charged to `invitation`, and the result is false if
-    /// that exceeds a quota.
+    /// Reads this hub's log, without the primary's next batch.
+    pub fn scan_records(
+        &self,
+        store: &Store,
+        home: HubId,
+        range: impl RangeBounds<Digest>,
+    ) -> impl Iterator<Item = (Digest, LogRecord)> {
+        let log = self.members.get(&home).map(|member| &member.log);
+        let versions = log.map(|log| log.records.list_versions(range)).into_iter().flatten();
+        versions.filter_map(move |(key, _)| Some((key, log?.read_record(store, key)?)))
+    }
+
+    /// Lists the groups whose log this hub stores, also those that it has left.
+    pub fn list_homes(&self) -> impl Iterator<Item = HubId> {
+        self.members.keys().copied()
+    }
+
+    pub fn measure_records(
+        &self,
+        home: HubId,
+        kind: RecordKind,
+        owner: InvitationId,
+    ) -> RecordUsage {
+        self.members
+            .get(&home)
+            .map(|member| member.measure_records(kind, owner))
+            .unwrap_or_default()
+    }
+
+    /// Replaces a record in the primary's next batch. Followers refuse records beyond `group_bytes`, so
+    /// the callers' quotas must add up to less.
     pub fn write_record(
         &mut self,
-        context: &Context,
+        now: Instant,
         home: HubId,
         key: Digest,
-        invitation: InvitationId,
+        owner: InvitationId,
         value: Vec<u8>,
-    ) -> bool {
-        let member = self.members.get_mut(&home);
-        member.and_then(|member| member.write_record(context, key, invitation, value)).is_some()
+    ) {
+        if let Some(member) = self.members.get_mut(&home) {
+            member.write_record(now, key, owner, value);
+        }
     }
 
     /// Returns the batch whose confirmation shows that this hub is still the primary, and that a majority

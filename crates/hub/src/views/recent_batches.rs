@@ -9,7 +9,7 @@ use zoweave_protocol::limits::TARGET_BATCH_BYTES;
 use zoweave_protocol::wire::feed::{Batch, Position};
 
 use super::log::measure_claims;
-use super::records::measure_record;
+use super::records::measure_value;
 
 /// About 100,000 reports, which are half a minute at 1,000 messages a second. It is reached only while a
 /// member is away.
@@ -71,7 +71,7 @@ fn measure_batch(batch: &Batch) -> usize {
         measure_claims(&report.entry.claims)
             + size_of_val(report.entry.deliveries.as_slice()) as u64
     });
-    let record_bytes = batch.records.iter().map(|(_, record)| measure_record(record));
+    let record_bytes = batch.records.iter().map(|(_, record)| measure_value(&record.value));
     size_of_val(batch)
         + size_of_val(&batch.reports[..])
         + claim_bytes.chain(record_bytes).sum::<u64>() as usize

@@ -16,7 +16,7 @@ use zoweave_runtime::Store;
 use zoweave_runtime::store::CommitNumber;
 
 use super::member::Member;
-use super::records::{MAX_OWNER_BYTES, measure_record};
+use super::records::{RecordKind, RecordUsage, measure_value};
 use super::requests::Purpose;
 use super::rollback_guard::RollbackGuard;
 use super::subscribers::{Source, Subscriber};
@@ -177,30 +177,23 @@ impl Member {
         unwritten.cloned().or_else(|| self.log.read_record(store, key))
     }
 
-    /// Returns `None` unless this hub is the primary, and the record exists or is within the quotas.
-    pub fn write_record(
-        &mut self,
-        context: &Context,
-        key: Digest,
-        invitation: InvitationId,
-        value: Vec<u8>,
-    ) -> Option<BatchIndex> {
-        let owner = self.read_record(&context.io.store, key).map(|stored| stored.owner);
-        let record =
-            LogRecord { version: Position::default(), owner: owner.unwrap_or(invitation), value };
-        let (unwritten, stored) =
-            (&mut self.primary.as_mut()?.unwritten_records, &self.log.records);
-        if owner.is_none() {
-            let added = || unwritten.values().chain([&record]);
-            let added_bytes: u64 = added().map(measure_record).sum();
-            let owner_bytes: u64 =
-                added().filter(|other| other.owner == invitation).map(measure_record).sum();
-            (stored.total_bytes + added_bytes <= self.log.get_record_quota()
-                && stored.get_owner_bytes(invitation) + owner_bytes <= MAX_OWNER_BYTES)
-                .then_some(())?;
+    /// Counts an unwritten record in addition to the one that it replaces.
+    pub fn measure_records(&self, kind: RecordKind, owner: InvitationId) -> RecordUsage {
+        let mut usage = self.log.records.get_usage(kind, owner);
+        let unwritten = self.primary.iter().flat_map(|primary| &primary.unwritten_records);
+        for (_, record) in unwritten.filter(|(key, _)| RecordKind::from_key(**key) == kind) {
+            let byte_count = measure_value(&record.value);
+            usage.total_bytes += byte_count;
+            usage.owner_bytes += if record.owner == owner { byte_count } else { 0 };
         }
-        unwritten.insert(key, record);
-        self.schedule_batch(context.io.now.monotonic)
+        usage
+    }
+
+    pub fn write_record(&mut self, now: Instant, key: Digest, owner: InvitationId, value: Vec<u8>) {
+        let Some(primary) = &mut self.primary else { return };
+        let record = LogRecord { version: Position::default(), owner, value };
+        primary.unwritten_records.insert(key, record);
+        self.schedule_batch(now);
     }
 
     /// Returns the index of the batch, unless this hub is not the primary.

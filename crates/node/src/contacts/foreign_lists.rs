@@ -1,4 +1,5 @@
-//! Reads the node's access list from the groups that it may have joined since its backup.
+//! Reads the node's access list from single hubs, which may have what the logs of its groups lack: the
+//! log of a group that it has joined since its backup or has left, or entries from a lost log.
 //!
 //! A restore can erase the invitation for such a group, so these reads use unauthenticated links.
 
@@ -11,10 +12,13 @@ use zoweave_protocol::{Digest, HubId, Instant};
 use zoweave_runtime::federation::find_last_group;
 use zoweave_runtime::{LinkId, Timers};
 
+use super::replication::is_restored;
 use crate::identity::Identity;
 use crate::{Context, links};
 
 const RETRY_DELAY: Duration = Duration::from_secs(2);
+/// Applies instead without a known restore, since nothing then waits for a hub that has failed.
+const BACKGROUND_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// A link that has carried no page for this long is closed.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -25,8 +29,8 @@ pub(super) struct ForeignLists {
     timers: Timers<HubId>,
     /// The remaining cosigners of the removed hubs for which the node has an invitation.
     former_cosigners: Vec<HubId>,
-    /// The federation's version from which `former_cosigners` derives.
-    federation_version: Option<u32>,
+    /// The federation's version and the number of invitations from which `former_cosigners` derives.
+    selection_version: Option<(u32, usize)>,
 }
 
 #[derive(Default)]
@@ -42,20 +46,36 @@ impl ForeignLists {
         self.add_readers(context, list_members(context, home));
     }
 
-    /// After a forced move, only a removed hub's cosigners have the list. Returns whether there are any.
-    pub fn add_former_cosigners(&mut self, context: &Context, identity: &Identity) -> bool {
-        let (federation, version) = (&context.federation, context.federation.version());
-        if self.federation_version.replace(version) != Some(version) {
-            let hubs = identity.keys.secrets.invitations().iter().map(|invitation| invitation.hub);
-            self.former_cosigners = hubs
-                .filter(|&hub| federation.get_group(hub).is_none())
-                .filter_map(|hub| find_last_group(&context.io.store, hub))
-                .flat_map(|group| Vec::from_iter(group.members()))
-                .filter(|&member| federation.get_hub(member).is_some())
-                .collect();
-            self.add_readers(context, self.former_cosigners.clone().into_iter());
+    /// After a forced move, only a removed hub's cosigners have the list.
+    pub fn add_invited_groups(&mut self, context: &Context, identity: &Identity) {
+        let (federation, invitations) = (&context.federation, identity.keys.secrets.invitations());
+        let version = (federation.version(), invitations.len());
+        if self.selection_version.replace(version) == Some(version) {
+            return;
         }
-        !self.former_cosigners.is_empty()
+        let hubs = invitations.iter().map(|invitation| invitation.hub);
+        self.former_cosigners = (hubs.clone())
+            .filter(|&hub| federation.get_group(hub).is_none())
+            .filter_map(|hub| find_last_group(&context.io.store, hub))
+            .flat_map(|group| Vec::from_iter(group.members()))
+            .filter(|&member| federation.get_hub(member).is_some())
+            .collect();
+        self.add_readers(context, self.former_cosigners.clone().into_iter());
+        hubs.for_each(|hub| self.add_group(context, hub));
+    }
+
+    /// Whether each hub of the federation that was asked has returned its whole list.
+    pub fn has_read_all(&self, context: &Context) -> bool {
+        let mut readers = self.readers.iter();
+        readers
+            .all(|(&hub, reader)| reader.is_finished || context.federation.get_hub(hub).is_none())
+    }
+
+    /// Whether each member of the group of `home` has returned its list or has failed.
+    pub fn has_tried_group(&self, context: &Context, home: HubId) -> bool {
+        list_members(context, home).all(|hub| {
+            self.readers.get(&hub).is_some_and(|reader| reader.is_finished || reader.has_failed)
+        })
     }
 
     /// Returns a former cosigner that has neither returned its list nor failed.
@@ -79,11 +99,9 @@ impl ForeignLists {
     pub fn has_read_group(&self, context: &Context, identity: &Identity, home: HubId) -> bool {
         let is_finished =
             |hub: &HubId| self.readers.get(hub).is_some_and(|reader| reader.is_finished);
-        let has_failed =
-            |hub: &HubId| self.readers.get(hub).is_some_and(|reader| reader.has_failed);
         let members = Vec::from_iter(list_members(context, home));
         let finished_count = members.iter().copied().filter(is_finished).count();
-        members.iter().all(|member| is_finished(member) || has_failed(member))
+        self.has_tried_group(context, home)
             && (members.is_empty()
                 || (is_finished(&home) && 2 * finished_count > members.len())
                 || have_all_agents_left(context, identity, home))
@@ -114,10 +132,12 @@ impl ForeignLists {
         true
     }
 
-    pub fn handle_link_closed(&mut self, link: LinkId, now: Instant) {
+    pub fn handle_link_closed(&mut self, context: &Context, link: LinkId) {
         if let Some((hub, reader)) = self.find_reader(link) {
             (reader.link, reader.has_failed) = (None, true);
-            self.timers.set(hub, now + RETRY_DELAY);
+            let is_restored = is_restored(&context.io.store);
+            let delay = if is_restored { RETRY_DELAY } else { BACKGROUND_RETRY_DELAY };
+            self.timers.set(hub, context.io.now.monotonic + delay);
         }
     }
 
@@ -126,7 +146,7 @@ impl ForeignLists {
         while let Some(hub) = self.timers.pop_due(now) {
             if let Some(link) = self.readers[&hub].link {
                 context.io.close(link);
-                self.handle_link_closed(link, now);
+                self.handle_link_closed(context, link);
             } else {
                 self.request_page(context, hub, list);
             }

@@ -3,10 +3,11 @@
 mod access;
 mod access_keys;
 mod agent_list;
+mod confirmations;
 mod foreign_lists;
-mod group_reads;
 mod held_commands;
 mod inherited_key;
+mod logged_lists;
 mod replication;
 mod token_inventory;
 mod unverified_sends;
@@ -130,6 +131,7 @@ pub(crate) fn handle_command(
             result.iter().for_each(|rule| replication.record_rule(context, identity, rule.clone()));
             return replication.reply_after_exchange(request, result.into());
         }
+        ContactsCommand::ConfirmAccessState => return replication.confirm_after_exchange(request),
         ContactsCommand::ListAccessRules(query) => {
             return replication
                 .reply_after_exchange(request, context.access_rules.list_rules(&query).into());

@@ -11,8 +11,7 @@ use zoweave_client::types::{
     Access, AccessRule, Address, ApiError, ErrorCode, EventType, Submission,
 };
 use zoweave_protocol::collections::{HashMap, HashSet};
-use zoweave_protocol::wire::access::{AccessFrame, AccessKey, SealedEntry};
-use zoweave_protocol::wire::{EarlyFrame, split_into_batches};
+use zoweave_protocol::wire::access::{AccessFrame, AccessKey};
 use zoweave_protocol::{AgentId, AlertKind, Digest, HubId, Instant, Name};
 use zoweave_runtime::machine::WorkerTask;
 use zoweave_runtime::store::RestoreMark;
@@ -20,11 +19,12 @@ use zoweave_runtime::{LinkId, RequestId, Store, Table};
 
 use super::access::format_selector;
 use super::access_keys::{DerivedKeys, derive_keys};
-use super::agent_list::{AgentList, derive_agent_key};
+use super::agent_list::{self, derive_agent_key};
+use super::confirmations::Confirmations;
 use super::foreign_lists::ForeignLists;
-use super::group_reads::GroupReads;
 use super::held_commands::HeldCommands;
 use super::inherited_key::{clear_inherited_mark, is_key_inherited};
+use super::logged_lists::{ListContents, ListRole, LoggedLists};
 use super::token_inventory::TokenInventories;
 use super::unverified_sends;
 use crate::access_journal::{AccessChange, AccessEntry};
@@ -47,33 +47,38 @@ const FORMER_KEYS: Table<(), Vec<AccessKey>> = Table::new(table_ids::FORMER_ACCE
 /// The result of a rotation, until a restored node has read the list that it revokes.
 const PENDING_KEYS: Table<(), DerivedKeys> = Table::new(table_ids::PENDING_ACCESS_KEYS);
 const MAX_FORMER_KEY_COUNT: usize = 8;
-/// A former list keeps at most this many of the latest rules, so that all lists fit a hub's quota.
-const MAX_FORMER_RULE_COUNT: usize = 2048;
 /// Set until a restored node has merged the lists of its agents' groups.
 const RESTORE_MARK: RestoreMark = RestoreMark::new("access list");
 /// The row has the effect of [`RESTORE_MARK`], for a restore that only a hub has revealed.
 const DETECTED_ROLLBACK: Table<(), ()> = Table::new(table_ids::DETECTED_ACCESS_ROLLBACK);
 const JOURNAL_RETRY_DELAY: Duration = Duration::from_secs(2);
-const WRITE_RETRY_DELAY: Duration = Duration::from_secs(10);
-/// How long after the serving hub a standby hub may return a revocation that only it has.
-const STANDBY_ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long after the serving hub's answer the node waits for the other members of its groups.
+/// How long after the first read of the list a single hub may return a revocation that only it has.
+const LATE_ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long after the log's answer a restored node waits for the members of its groups.
 const MEMBER_ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
-/// Applies instead without a known restore, since each restart pays it while a member is silent.
+/// Applies instead to any other node, which waits only while the log's list is not complete.
 const RESTART_MEMBER_TIMEOUT: Duration = Duration::from_millis(1500);
 
+/// The first read of the current key's list.
 #[derive(Default, Clone, Copy, PartialEq, Eq)]
-enum Phase {
-    /// No primary has returned the list from a majority of its group.
+enum ListRead {
     #[default]
-    AwaitingPrimary,
-    /// A change that was made while no primary served is only on standby hubs.
+    AwaitingLog,
     AwaitingMembers {
         deadline: Instant,
     },
+    Complete,
+}
+
+#[derive(Default, Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    #[default]
+    AwaitingList,
+    /// Only a removed hub's cosigners have the list of a node that was forced to move.
+    AwaitingFormerCosigners,
     /// The files of the revoked tokens are being deleted.
     AwaitingJournal,
-    AwaitingStandbys {
+    AwaitingLateAnswers {
         deadline: Instant,
     },
     /// A group that a restored node may have joined since its backup has not returned its list.
@@ -87,7 +92,10 @@ pub(crate) struct AccessReplication {
     former_keys: Vec<AccessKey>,
     /// The result of [`is_key_inherited`].
     is_key_inherited: bool,
-    agent_list: AgentList,
+    /// The key of an [`agent_list`] that has yet to be read.
+    agent_key: Option<AccessKey>,
+    /// The lists that the groups are asked for, by role and id.
+    lists: BTreeMap<(ListRole, Digest), AccessKey>,
     token_inventories: TokenInventories,
     /// Whether [`PENDING_KEYS`] has a row.
     has_pending_keys: bool,
@@ -97,12 +105,14 @@ pub(crate) struct AccessReplication {
     pending_rules: BTreeMap<(String, u64), AccessEntry>,
     /// Whether `pending_rules` has blocks that do not apply yet.
     has_new_pending_rules: bool,
-    group_reads: GroupReads,
+    list_read: ListRead,
+    /// Whether a log has returned the list of this or an earlier key.
+    has_read_log: bool,
     /// The [`AccessChange::RotationBound`] entries for the next flush.
     new_bounds: Vec<AccessEntry>,
     pub held_commands: HeldCommands,
-    /// By link and list.
-    hub_copies: BTreeMap<(LinkId, Digest), HubCopy>,
+    logged_lists: LoggedLists,
+    confirmations: Confirmations,
     foreign_lists: ForeignLists,
     /// The hubs of [`AccessChange::JoinedHub`] entries that are yet to be compared with the invitations.
     listed_hubs: Vec<HubId>,
@@ -122,23 +132,12 @@ pub(crate) struct AccessReplication {
 
 type JournalTask = WorkerTask<io::Result<Vec<AccessEntry>>>;
 
-struct HubCopy {
-    key: AccessKey,
-    is_trusted: bool,
-    is_merged: bool,
-    /// Whether the hub is a primary that has been sent all entries for its group.
-    is_replicated: bool,
-    /// When the copy is read again, after the hub has refused a write.
-    retry_at: Option<Instant>,
-    /// The hub's answer, until its last frame.
-    entries: Vec<AccessEntry>,
-}
-
 /// Entries for the journal, and the replies that wait until it has been written and read.
 #[derive(Default)]
 struct Exchange {
     entries: Vec<AccessEntry>,
-    replies: Vec<(RequestId, Reply)>,
+    /// A request without a reply then awaits the groups' confirmation.
+    replies: Vec<(RequestId, Option<Reply>)>,
 }
 
 impl AccessReplication {
@@ -202,7 +201,11 @@ impl AccessReplication {
 
     /// Sends `reply` once the journal has all changes, and the hubs have been sent the journal's.
     pub fn reply_after_exchange(&mut self, request: RequestId, reply: Reply) {
-        self.next_exchange.replies.push((request, reply));
+        self.next_exchange.replies.push((request, Some(reply)));
+    }
+
+    pub fn confirm_after_exchange(&mut self, request: RequestId) {
+        self.next_exchange.replies.push((request, None));
     }
 
     pub fn handle_frame(
@@ -212,52 +215,60 @@ impl AccessReplication {
         link: LinkId,
         frame: AccessFrame,
     ) {
-        self.agent_list.handle_frame(context, link, &frame);
-        if frame == AccessFrame::WriteRefused {
-            for (_, copy) in self.hub_copies.iter_mut().filter(|(key, _)| key.0 == link) {
-                copy.retry_at.get_or_insert(context.io.now.monotonic + WRITE_RETRY_DELAY);
+        if let AccessFrame::Page { entries, next } = frame {
+            if let Some(key) = &self.key
+                && self.foreign_lists.record_page(context, link, key.derive_list_id(), next)
+            {
+                let entries = entries.iter().filter_map(|sealed| key.open_entry(sealed)).collect();
+                self.merge_current_list(context, identity, entries);
             }
+        } else if let Some(list) = self.logged_lists.handle_frame(context, link, frame) {
+            self.merge_logged_list(context, identity, list);
         }
-        if let Some(key) = &self.key
-            && let Some(entries) = match &frame {
-                AccessFrame::Page { entries, next } => (self.foreign_lists)
-                    .record_page(context, link, key.derive_list_id(), *next)
-                    .then_some(entries),
-                &AccessFrame::MemberPage { member, list, ref entries, next } => (list
-                    == key.derive_list_id()
-                    && self.group_reads.record_page(context, (link, member, list), next))
-                .then_some(entries),
-                _ => None,
+    }
+
+    fn merge_logged_list(
+        &mut self,
+        context: &mut Context,
+        identity: &Identity,
+        list: ListContents,
+    ) {
+        let ListContents { role, mut entries, is_complete } = list;
+        let is_restored = is_restored(&context.io.store);
+        match role {
+            ListRole::Current => {
+                self.has_read_log = true;
+                if self.list_read == ListRead::AwaitingLog {
+                    let now = context.io.now.monotonic;
+                    self.list_read = match (is_restored, is_complete) {
+                        (true, _) => {
+                            ListRead::AwaitingMembers { deadline: now + MEMBER_ANSWER_TIMEOUT }
+                        }
+                        (_, false) => {
+                            ListRead::AwaitingMembers { deadline: now + RESTART_MEMBER_TIMEOUT }
+                        }
+                        (_, true) => ListRead::Complete,
+                    };
+                }
+                self.merge_current_list(context, identity, entries);
             }
-        {
-            let entries = entries.iter().filter_map(|sealed| key.open_entry(sealed)).collect();
-            return self.merge_current_list(context, identity, entries);
-        }
-        let AccessFrame::Entries { list, entries, is_last } = frame else { return };
-        let Some(copy) = self.hub_copies.get_mut(&(link, list)) else { return };
-        copy.entries
-            .extend(entries.iter().filter_map(|sealed| copy.key.open_entry::<AccessEntry>(sealed)));
-        if !is_last {
-            return;
-        }
-        copy.is_merged = true;
-        let (mut entries, mut revisions) = (std::mem::take(&mut copy.entries), HashMap::default());
-        record_revisions(&mut revisions, &entries);
-        let (mut later_entries, _) = partition_entries(context, copy);
-        later_entries
-            .retain(|entry| revisions.get(&format_subject(&entry.change)) < Some(&entry.revision));
-        send_entries(context, copy, link, &later_entries);
-        if copy.is_trusted {
-            self.merge_current_list(context, identity, entries);
-        } else if is_restored(&context.io.store) {
             // The node may have left this list before it read it.
-            entries.retain(|entry| {
-                matches!(
-                    entry.change,
-                    AccessChange::RevokedToken(_) | AccessChange::RevokedSecret(_)
-                )
-            });
-            self.merge_hub_entries(context, identity, entries);
+            ListRole::Former if is_restored => {
+                entries.retain(|entry| {
+                    matches!(
+                        entry.change,
+                        AccessChange::RevokedToken(_) | AccessChange::RevokedSecret(_)
+                    )
+                });
+                self.merge_hub_entries(context, identity, entries);
+            }
+            ListRole::Former => {}
+            ListRole::OfAgent => {
+                let (key, store) = (self.agent_key.take(), &mut context.io.store);
+                let entries = key.and_then(|key| agent_list::finish_read(store, &key, entries));
+                self.merge_current_list(context, identity, entries.unwrap_or_default());
+                self.select_lists();
+            }
         }
     }
 
@@ -299,7 +310,7 @@ impl AccessReplication {
         if self.pending_rules.is_empty() && !context.access_rules.has_provisional_blocks() {
             return;
         }
-        if self.group_reads.is_complete()
+        if self.list_read == ListRead::Complete
             && context.access_rules.awaited_hub.is_none()
             && self.is_list_trusted(&context.io.store, identity)
         {
@@ -308,7 +319,7 @@ impl AccessReplication {
             let rules = self.take_pending_rules();
             return self.merge_hub_entries(context, identity, rules);
         }
-        let is_idle = self.phase == Phase::AwaitingPrimary && !self.group_reads.is_complete();
+        let is_idle = self.phase == Phase::AwaitingList && self.list_read != ListRead::Complete;
         if is_idle || !std::mem::take(&mut self.has_new_pending_rules) {
             return;
         }
@@ -361,7 +372,7 @@ impl AccessReplication {
     }
 
     pub fn handle_link_closed(&mut self, context: &Context, link: LinkId) {
-        self.foreign_lists.handle_link_closed(link, context.io.now.monotonic);
+        self.foreign_lists.handle_link_closed(context, link);
     }
 
     fn merge_hub_entries(
@@ -410,7 +421,7 @@ impl AccessReplication {
     }
 
     fn is_holding_commands(&self, context: &Context) -> bool {
-        self.phase == Phase::AwaitingPrimary
+        self.phase == Phase::AwaitingList
             && !self.held_commands.is_expired(context.io.now.monotonic)
     }
 
@@ -430,16 +441,26 @@ impl AccessReplication {
         if self.is_call_restricted(context, call) && !supports_restriction(&call.command) {
             return Err(build_unverified_token_error());
         }
-        // Such a node has no agent, and a rule is no step towards regaining one.
-        if self.key.is_none()
-            && self.phase != Phase::AwaitingPrimary
-            && matches!(*call.command, Command::Contacts(_))
-            && needs_verified_token(&call.command)
+        if let Command::Contacts(command) = &*call.command
+            && !self.has_read_log
             && is_restored(&context.io.store)
         {
-            let message = "the emptied node cannot read its revoked tokens without its rotation secret; \
-                           run `zoweave agent recover --all` with --secret-file";
-            return Err(ApiError::new(ErrorCode::Unavailable, message));
+            // Such a node has no agent, and a rule is no step towards regaining one.
+            if self.key.is_none()
+                && self.phase != Phase::AwaitingList
+                && needs_verified_token(&call.command)
+            {
+                let message = "the emptied node cannot read its revoked tokens without its rotation secret; \
+                               run `zoweave agent recover --all` with --secret-file";
+                return Err(ApiError::new(ErrorCode::Unavailable, message));
+            }
+            // No message arrives before that read, so the refusal delays none.
+            if matches!(command, ContactsCommand::SetAccessRule(rule) if rule.access != Some(Access::Block))
+            {
+                let message = "the restored node has not read its revoked tokens from its hubs, \
+                               so it accepts only rules with access=block";
+                return Err(ApiError::new(ErrorCode::Unavailable, message));
+            }
         }
         Ok((self.phase != Phase::Complete).then_some(call.token_digest))
     }
@@ -449,7 +470,7 @@ impl AccessReplication {
         // A rollback in place sets no mark.
         !call.is_default_token
             && needs_verified_token(&call.command)
-            && (self.phase == Phase::AwaitingPrimary || is_restored(&context.io.store))
+            && (self.phase == Phase::AwaitingList || is_restored(&context.io.store))
     }
 
     pub fn handle_event(&mut self, event: &Event) {
@@ -463,14 +484,14 @@ impl AccessReplication {
     pub fn flush(&mut self, context: &mut Context, links: &mut Links, identity: &mut Identity) {
         self.revoke_inherited_key(context, identity);
         self.is_dirty |= std::mem::take(&mut identity.keys.secrets.may_change_access_key);
-        if self.is_dirty || self.agent_list.is_pending() {
-            self.agent_list.load_key(&context.io.store);
+        if self.is_dirty || self.agent_key.is_some() || self.are_pending_keys_due() {
+            self.agent_key = agent_list::load_unread_key(&context.io.store);
+            if std::mem::take(&mut self.is_dirty) || self.are_pending_keys_due() {
+                self.update_key(context, identity);
+            }
+            self.select_lists();
         }
-        if self.is_dirty || self.are_pending_keys_due() {
-            self.is_dirty = false;
-            self.update_key(context, identity);
-        }
-        self.read_hub_copies(context, links);
+        self.logged_lists.start_reads(context, links, &self.lists);
         if !self.new_bounds.is_empty() {
             let bounds = std::mem::take(&mut self.new_bounds);
             let entries = self.merge_entries(context, identity, bounds);
@@ -478,26 +499,28 @@ impl AccessReplication {
         }
         self.record_joined_hubs(context, identity);
         self.read_foreign_lists(context, links, identity);
-        if !self.group_reads.is_complete() {
-            self.agent_list.restart_read();
-        }
-        self.read_groups(context, links);
-        if self.group_reads.is_complete()
-            && let Some(entries) = self.agent_list.flush(context, links)
-        {
-            self.merge_current_list(context, identity, entries);
-        }
+        self.finish_list_read(context, links, identity);
         self.apply_pending_rules(context, identity);
-        let is_awaiting_list = &mut context.access_rules.is_awaiting_list;
-        *is_awaiting_list = self.has_pending_keys
-            || self.agent_list.is_pending()
-            || (*is_awaiting_list
-                && (!self.group_reads.is_complete()
-                    || self.foreign_lists.find_awaited_cosigner().is_some()));
+        context.access_rules.is_awaiting_list = self.has_pending_keys
+            || self.agent_key.is_some()
+            || (context.access_rules.is_awaiting_list
+                && (self.list_read != ListRead::Complete
+                    || self.find_awaited_cosigner(&context.io.store).is_some()));
         self.finish_exchange(context, identity);
         self.advance_phase(context, links, identity);
-        links.needs_all_members =
-            matches!(self.phase, Phase::AwaitingPrimary | Phase::AwaitingMembers { .. });
+        if self.logged_lists.has_incomplete_list()
+            && self.list_read == ListRead::Complete
+            && self.pending_rules.is_empty()
+            && self.foreign_lists.has_read_all(context)
+        {
+            self.logged_lists.mark_complete();
+        }
+        self.logged_lists.send_writes(context);
+        let mut confirmations = std::mem::take(&mut self.confirmations);
+        confirmations.flush(context, links, &self.logged_lists, |context| {
+            !self.has_pending_keys && !self.is_list_revoked(&context.io.store)
+        });
+        self.confirmations = confirmations;
         let is_due = match self.journal_retry_at {
             Some(time) => time <= context.io.now.monotonic,
             None => !self.next_exchange.entries.is_empty(),
@@ -514,19 +537,13 @@ impl AccessReplication {
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
-        let deadline = match self.phase {
-            Phase::AwaitingMembers { .. }
-                if self.foreign_lists.find_awaited_cosigner().is_some() =>
-            {
-                None
-            }
-            Phase::AwaitingMembers { deadline } | Phase::AwaitingStandbys { deadline } => {
-                Some(deadline)
-            }
+        let deadline = match (self.list_read, self.phase) {
+            (ListRead::AwaitingMembers { deadline }, _)
+            | (_, Phase::AwaitingLateAnswers { deadline }) => Some(deadline),
             _ => None,
         };
-        let retry_times = self.hub_copies.values().filter_map(|copy| copy.retry_at);
-        retry_times
+        (self.logged_lists.next_timeout().into_iter())
+            .chain(self.confirmations.next_timeout())
             .chain(self.journal_retry_at)
             .chain(deadline)
             .chain(self.are_pending_keys_due().then(Instant::default))
@@ -568,30 +585,39 @@ impl AccessReplication {
                 self.phase = Phase::AwaitingForeignGroup;
             }
         }
-        let has_foreign_hubs = !hubs.is_empty();
-        let is_needed = self.key.is_some()
-            && is_restored(&context.io.store)
-            && (self.foreign_lists.add_former_cosigners(context, identity) || has_foreign_hubs);
+        let is_restored = is_restored(&context.io.store);
+        let is_needed = is_restored || self.logged_lists.has_incomplete_list();
         let Some(key) = self.key.as_ref().filter(|_| is_needed) else {
             context.access_rules.awaited_hub = None;
             return self.foreign_lists.cancel_reads(context);
         };
+        self.foreign_lists.add_invited_groups(context, identity);
         let hubs = &identity.keys.foreign_hubs;
         hubs.iter().for_each(|&hub| self.foreign_lists.add_group(context, hub));
         self.foreign_lists.flush(context, key.derive_list_id());
         context.access_rules.awaited_hub = (hubs.iter().copied().filter(lacks_invitation))
             .find(|&hub| !self.foreign_lists.has_read_group(context, identity, hub))
-            .or_else(|| self.foreign_lists.find_awaited_cosigner());
+            .or_else(|| self.foreign_lists.find_awaited_cosigner())
+            .filter(|_| is_restored);
     }
 
-    fn read_groups(&mut self, context: &mut Context, links: &Links) {
-        if !self.group_reads.is_complete()
-            && let Some(list) = self.key.as_ref().map(AccessKey::derive_list_id)
+    fn finish_list_read(&mut self, context: &Context, links: &Links, identity: &Identity) {
+        let ListRead::AwaitingMembers { deadline } = self.list_read else { return };
+        let mut homes = links.list_first_links().filter_map(|(link, _)| links.get_hub(link?));
+        // In a failover the home hub is known to be silent, which must not delay a restart.
+        let is_in_failover =
+            links.get_acting_primary(identity.keys.secrets.default_hub()).is_some();
+        if deadline <= context.io.now.monotonic
+            || (is_in_failover && !is_restored(&context.io.store))
+            || (context.access_rules.awaited_hub.is_none()
+                && homes.all(|hub| self.foreign_lists.has_tried_group(context, hub.home)))
         {
-            let is_merged =
-                |link| self.hub_copies.get(&(link, list)).is_some_and(|copy| copy.is_merged);
-            self.group_reads.flush(context, links, list, is_merged);
+            self.list_read = ListRead::Complete;
         }
+    }
+
+    fn find_awaited_cosigner(&self, store: &Store) -> Option<HubId> {
+        self.foreign_lists.find_awaited_cosigner().filter(|_| is_restored(store))
     }
 
     fn finish_exchange(&mut self, context: &mut Context, identity: &Identity) -> Option<()> {
@@ -606,39 +632,29 @@ impl AccessReplication {
         for (request, reply) in replies {
             let build_error =
                 |error: &io::Error| ApiError::new(ErrorCode::Internal, error.to_string()).into();
-            context.io.reply(request, result.as_ref().map_or_else(build_error, |_| reply));
+            match result.as_ref().map_or_else(|error| Some(build_error(error)), |_| reply) {
+                Some(reply) => context.io.reply(request, reply),
+                None => {
+                    let now = context.io.now.monotonic;
+                    self.confirmations.add_request(request, &self.logged_lists, now)
+                }
+            }
         }
         Some(())
     }
 
     fn advance_phase(&mut self, context: &mut Context, links: &Links, identity: &Identity) {
         let now = context.io.now.monotonic;
-        let is_merged = |link| {
-            self.key.is_none()
-                || self
-                    .hub_copies
-                    .iter()
-                    .any(|(key, copy)| key.0 == link && copy.is_trusted && copy.is_merged)
-        };
-        if self.phase == Phase::AwaitingPrimary
-            && (self.key.is_none() || self.group_reads.is_complete())
-            && links.list_member_links().any(|(link, is_primary)| is_primary && is_merged(link))
+        let is_merged = |link| self.key.is_none() || self.logged_lists.has_read_current_list(link);
+        if self.phase == Phase::AwaitingList
+            && (self.list_read == ListRead::Complete
+                || (self.key.is_none() && links.list_first_links().any(|(link, _)| link.is_some())))
         {
-            let timeout = if is_restored(&context.io.store) {
-                MEMBER_ANSWER_TIMEOUT
-            } else {
-                RESTART_MEMBER_TIMEOUT
-            };
-            self.phase = Phase::AwaitingMembers { deadline: now + timeout };
+            self.phase = Phase::AwaitingFormerCosigners;
         }
-        if let Phase::AwaitingMembers { deadline } = self.phase
-            // Until then, the node stores no rule of any hub.
-            && self.foreign_lists.find_awaited_cosigner().is_none()
-            && (deadline <= now
-// In a failover the home hub is known to be silent, which must not delay a restart.
-|| (!is_restored(&context.io.store) && links.get_acting_primary(identity.keys.secrets.default_hub()).is_some())
-                || (links.has_reached_all_members(is_merged)
-                    && context.access_rules.awaited_hub.is_none()))
+        // Until then, the node stores no rule of any hub.
+        if self.phase == Phase::AwaitingFormerCosigners
+            && self.find_awaited_cosigner(&context.io.store).is_none()
         {
             self.phase = Phase::AwaitingJournal;
         }
@@ -649,11 +665,11 @@ impl AccessReplication {
                 .is_some_and(|(_, exchange)| !exchange.entries.is_empty());
         let is_overdue = match self.phase {
             Phase::AwaitingJournal if !is_appending || self.journal_retry_at.is_some() => {
-                self.phase = Phase::AwaitingStandbys { deadline: now + STANDBY_ANSWER_TIMEOUT };
+                self.phase = Phase::AwaitingLateAnswers { deadline: now + LATE_ANSWER_TIMEOUT };
                 context.emit(Event::AccessListMerged);
                 false
             }
-            Phase::AwaitingStandbys { deadline } => deadline <= now,
+            Phase::AwaitingLateAnswers { deadline } => deadline <= now,
             Phase::AwaitingForeignGroup => true,
             _ => return,
         };
@@ -678,9 +694,9 @@ impl AccessReplication {
                 && has_foreign_lists
                 && self.foreign_lists.find_awaited_cosigner().is_none()
                 // A node without a key has read no list.
-                && self.group_reads.is_complete()
+                && self.list_read == ListRead::Complete
                 && !self.has_pending_keys
-                && !self.agent_list.is_pending()
+                && self.agent_key.is_none()
 // Without the mark, the next process would not ask the listed hubs for agents.
 && ((is_overdue && foreign_hubs.is_empty()) || !identity.keys.is_discovering)
             {
@@ -694,14 +710,14 @@ impl AccessReplication {
         if is_overdue {
             self.phase = match unverified_sends::delete_records(context) {
                 true => Phase::Complete,
-                false => Phase::AwaitingStandbys { deadline: now },
+                false => Phase::AwaitingLateAnswers { deadline: now },
             };
         }
     }
 
     fn has_read_list(&self) -> bool {
-        self.group_reads.is_complete()
-            && !matches!(self.phase, Phase::AwaitingPrimary | Phase::AwaitingMembers { .. })
+        self.list_read == ListRead::Complete
+            && !matches!(self.phase, Phase::AwaitingList | Phase::AwaitingFormerCosigners)
     }
 
     fn are_pending_keys_due(&self) -> bool {
@@ -826,8 +842,7 @@ impl AccessReplication {
                 former_keys.splice(..0, previous_key);
                 former_keys.append(&mut self.former_keys);
             }
-            self.hub_copies.clear();
-            self.group_reads = GroupReads::default();
+            self.list_read = ListRead::AwaitingLog;
             self.foreign_lists.cancel_reads(context);
         }
         let mut lists: HashSet<Digest> = [list].into_iter().collect();
@@ -848,47 +863,12 @@ impl AccessReplication {
         self.next_exchange.entries.extend(entries);
     }
 
-    fn read_hub_copies(&mut self, context: &mut Context, links: &Links) {
-        self.hub_copies.retain(|(link, _), copy| {
-            copy.retry_at.is_none_or(|time| time > context.io.now.monotonic)
-                && links.list_member_links().any(|(open_link, _)| open_link == *link)
-        });
-        for (link, _) in links.list_member_links() {
-            let read_count = self.hub_copies.keys().filter(|key| key.0 == link).count();
-            // While the current key stays, `former_keys` only grows at its end.
-            for (index, key) in
-                self.key.iter().chain(&self.former_keys).cloned().enumerate().skip(read_count)
-            {
-                let list = key.derive_list_id();
-                let copy = HubCopy {
-                    key,
-                    is_trusted: index == 0,
-                    is_merged: false,
-                    is_replicated: false,
-                    retry_at: None,
-                    entries: Vec::new(),
-                };
-                self.hub_copies.insert((link, list), copy);
-                context.io.send_early(link, EarlyFrame::new(AccessFrame::Read { list }));
-            }
-        }
-        // Any member may lack an entry, whatever the primary has.
-        let mut copies = Vec::from_iter(
-            self.hub_copies
-                .iter_mut()
-                .filter(|(key, copy)| !copy.is_replicated && links.get_hub(key.0).is_some()),
-        );
-        // The current list gets each rule before a former one loses it.
-        copies.sort_by_key(|(_, copy)| !copy.is_trusted);
-        for (&(link, _), copy) in copies {
-            copy.is_replicated = true;
-            let (entries, omitted_rules) = partition_entries(context, copy);
-            send_entries(context, copy, link, &entries);
-            let deletions = omitted_rules
-                .iter()
-                .map(|rule| copy.key.build_deletion(&format_subject(&rule.change), rule.revision));
-            send_sealed_entries(context, copy, link, deletions);
-        }
+    fn select_lists(&mut self) {
+        let former_keys = self.former_keys.iter().map(|key| (ListRole::Former, key));
+        self.lists = (self.key.iter().map(|key| (ListRole::Current, key)).chain(former_keys))
+            .chain(self.agent_key.iter().map(|key| (ListRole::OfAgent, key)))
+            .map(|(role, key)| ((role, key.derive_list_id()), key.clone()))
+            .collect();
     }
 
     /// Applies the entries that are later than the stored ones, sends them to the hubs and returns them.
@@ -918,9 +898,7 @@ impl AccessReplication {
         }
         self.is_dirty |=
             entries.iter().any(|entry| matches!(entry.change, AccessChange::RevokedSecret(_)));
-        for ((link, _), copy) in &self.hub_copies {
-            send_entries(context, copy, *link, &entries);
-        }
+        self.logged_lists.add_entries(&entries);
         entries
     }
 }
@@ -1055,7 +1033,7 @@ fn apply_change(context: &mut Context, identity: &Identity, entry: &AccessEntry)
     });
 }
 
-fn format_subject(change: &AccessChange) -> String {
+pub(super) fn format_subject(change: &AccessChange) -> String {
     match change {
         AccessChange::Rule { agent, sender, .. } => format_selector(&(agent.clone(), *sender)),
         AccessChange::RevokedToken(digest) => digest.to_string(),
@@ -1088,41 +1066,8 @@ fn list_later_entries(context: &Context, revisions: &HashMap<String, u64>) -> Ve
         .collect()
 }
 
-/// Returns the stored entries that `copy` must have, and the rules that it omits as a former list.
-fn partition_entries(context: &Context, copy: &HubCopy) -> (Vec<AccessEntry>, Vec<AccessEntry>) {
-    let mut entries = list_later_entries(context, &HashMap::default());
-    if copy.is_trusted || entries.len() <= MAX_FORMER_RULE_COUNT {
-        return (entries, Vec::new());
-    }
-    let is_rule = |entry: &mut AccessEntry| matches!(entry.change, AccessChange::Rule { .. });
-    let mut rules = Vec::from_iter(entries.extract_if(.., is_rule));
-    rules.sort_by_key(|rule| rule.revision);
-    entries.extend(rules.drain(rules.len().saturating_sub(MAX_FORMER_RULE_COUNT)..));
-    (entries, rules)
-}
-
-fn send_entries(context: &mut Context, copy: &HubCopy, link: LinkId, entries: &[AccessEntry]) {
-    let key = &copy.key;
-    let sealed = entries
-        .iter()
-        .map(|entry| key.seal_entry(&format_subject(&entry.change), entry.revision, entry));
-    send_sealed_entries(context, copy, link, sealed);
-}
-
-fn send_sealed_entries(
-    context: &mut Context,
-    copy: &HubCopy,
-    link: LinkId,
-    sealed: impl Iterator<Item = SealedEntry>,
-) {
-    for entries in split_into_batches(sealed) {
-        let list = copy.key.derive_list_id();
-        let frame = match copy.is_replicated {
-            true => AccessFrame::WriteGroup { list, entries },
-            false => AccessFrame::Write { list, entries },
-        };
-        context.io.send(link, frame);
-    }
+pub(super) fn list_entries(store: &Store) -> Vec<AccessEntry> {
+    store.scan(&ENTRIES, .., usize::MAX).into_iter().map(|(_, entry)| entry).collect()
 }
 
 fn describe_loss(entries: &[AccessEntry]) -> Option<String> {

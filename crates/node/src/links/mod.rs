@@ -68,8 +68,6 @@ pub struct Links {
     join_timers: Timers<LinkId>,
     lookup_link: Option<LinkId>,
     is_stopping: bool,
-    /// Whether every member of an active group gets a standby link.
-    pub(crate) needs_all_members: bool,
 }
 
 struct GroupLinks {
@@ -161,6 +159,12 @@ impl Links {
 
     pub(crate) fn get_first_link(&self, home: HubId) -> Option<LinkId> {
         Some(self.groups.get(&home)?.slots[0].joined?.link)
+    }
+
+    /// Lists each group's joined first link, and whether the group has agents.
+    pub(crate) fn list_first_links(&self) -> impl Iterator<Item = (Option<LinkId>, bool)> {
+        let groups = self.groups.values();
+        groups.map(|group| (group.slots[0].joined.map(|joined| joined.link), group.has_agents()))
     }
 
     /// Returns the member that serves the group of `home` in place of that hub, if there is one.

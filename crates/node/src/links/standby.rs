@@ -75,33 +75,6 @@ impl Links {
         standbys.filter(|standby| standby.is_joined).filter_map(|standby| standby.link).min()
     }
 
-    /// Lists one joined link per member of each group, and whether that member is the primary.
-    pub(crate) fn list_member_links(&self) -> impl Iterator<Item = (LinkId, bool)> {
-        self.groups.values().flat_map(|group| {
-            let standbys = group.standbys.values().filter(|standby| standby.is_joined);
-            let first_link = group.slots[0].joined.map(|joined| (joined.link, true));
-            first_link
-                .into_iter()
-                .chain(standbys.filter_map(|standby| Some((standby.link?, false))))
-        })
-    }
-
-    /// Whether each member of each connected group is unreachable, or has a link that `predicate` accepts.
-    pub(crate) fn has_reached_all_members(&self, predicate: impl Fn(LinkId) -> bool) -> bool {
-        self.groups.values().all(|group| {
-            let is_reached = |member| {
-                member == group.primary
-                    || group.standbys.get(&member).is_some_and(|standby| {
-                        standby.failures.failure_count() > 0 || standby.link.is_some_and(&predicate)
-                    })
-            };
-            let cosigners = group.tickets.iter().map(|ticket| ticket.member);
-            group.slots[0].joined.is_none_or(|joined| {
-                predicate(joined.link) && cosigners.chain([group.invitation.hub]).all(is_reached)
-            })
-        })
-    }
-
     pub(crate) fn handle_standby_frame(
         &mut self,
         context: &mut Context,
@@ -171,10 +144,7 @@ impl Links {
         let timeout_count = group.failing_since.map_or(0, |start| {
             (now.duration_since(start).as_millis() / TAKEOVER_TIMEOUT.as_millis()) as usize
         });
-        let cosigner_count = match self.needs_all_members && group.failing_since.is_none() {
-            true => group.tickets.len(),
-            false => STANDBY_COSIGNER_COUNT + timeout_count,
-        };
+        let cosigner_count = STANDBY_COSIGNER_COUNT + timeout_count;
         let members = group.select_standby_members(cosigner_count);
         for (_, standby) in group.standbys.extract_if(.., |member, _| !members.contains(member)) {
             standby.link.inspect(|&link| context.io.close(link));

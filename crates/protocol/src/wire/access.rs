@@ -14,81 +14,42 @@ use crate::{Digest, HubId, InvitationId, RotationSecret, codec};
 /// Covers a rule with the longest agent name.
 pub const MAX_ACCESS_ENTRY_BYTES: usize = 512;
 
+/// States that its writer has copied to this log what the hubs had of the list outside it.
+pub const COMPLETION_MARKER: SealedEntry =
+    SealedEntry { slot: Digest::MIN, revision: 0, ciphertext: Bytes::from_static(&[1]) };
+
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum AccessFrame {
-    /// Node to hub. Answered by one or more `Entries`.
-    Read {
-        list: Digest,
-    },
+    /// Node to its primary. Answered by one or more `Entries` with the same `number`.
+    Read { number: u64, list: Digest },
     Entries {
-        list: Digest,
+        number: u64,
         entries: Vec<SealedEntry>,
+        /// Whether the link's invitation has written `entries` to the group's log.
+        is_own: bool,
         is_last: bool,
     },
-    /// Node to hub. Only a failure is answered.
-    Write {
-        list: Digest,
-        entries: Vec<SealedEntry>,
-    },
-    /// Hub to node: an entry of a `Write` was not stored, for lack of space.
-    WriteRefused,
+    /// Node to its primary. Answered by one `Written`.
+    Write { number: u64, list: Digest, entries: Vec<SealedEntry> },
+    /// A majority of the group stores the write. Unless `is_stored`, some entries did not fit.
+    Written { number: u64, is_stored: bool },
     /// From anyone to a member of the group of `home`. `revocation` names one invitation, and is no
     /// complete policy.
-    RevokeInvitation {
-        home: HubId,
-        revocation: SignedPolicy,
-    },
+    RevokeInvitation { home: HubId, revocation: SignedPolicy },
     /// Answers a client's `RevokeInvitation` once that is durable.
     InvitationRevoked,
-    /// As `Read`, from a node that may have no invitation for the hub. Answered by one `Page`.
-    ReadPage {
-        list: Digest,
-        after: Option<AccessCursor>,
-    },
+    /// From anyone to any hub, which answers with one `Page` of its own copies of the list.
+    ReadPage { list: Digest, after: Option<AccessCursor> },
     /// The last page has no `next`.
-    Page {
-        entries: Vec<SealedEntry>,
-        next: Option<AccessCursor>,
-    },
-    /// As `Write`, from a node to its primary, which forwards it to the group's other members.
-    WriteGroup {
-        list: Digest,
-        entries: Vec<SealedEntry>,
-    },
-    /// Hub to hub, unanswered. The sender charges the writing node to `invitation`.
-    ForwardedWrite {
-        invitation: InvitationId,
-        list: Digest,
-        entries: Vec<SealedEntry>,
-    },
-    /// Node to its primary. Answered by one `MemberPage` once `member` has answered.
-    ReadMemberPage {
-        member: HubId,
-        list: Digest,
-        after: Option<AccessCursor>,
-    },
-    MemberPage {
-        member: HubId,
-        list: Digest,
-        entries: Vec<SealedEntry>,
-        next: Option<AccessCursor>,
-    },
-    /// Hub to hub. Answered by one `ForwardedPage` with the same `reader` and `list`.
-    ForwardedRead {
-        reader: u64,
-        list: Digest,
-        after: Option<AccessCursor>,
-    },
-    ForwardedPage {
-        reader: u64,
-        list: Digest,
-        entries: Vec<SealedEntry>,
-        next: Option<AccessCursor>,
-    },
+    Page { entries: Vec<SealedEntry>, next: Option<AccessCursor> },
 }
 
-/// The invitation that wrote an entry, and the entry's slot.
-pub type AccessCursor = (InvitationId, Digest);
+/// The end of a page. Only the hub that returned it interprets it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AccessCursor {
+    Log { home: HubId, key: Digest },
+    Retained { writer: InvitationId, slot: Digest },
+}
 
 /// The hub keeps the highest `revision` of each `slot`. An empty `ciphertext` deletes the writer's
 /// entry in `slot`, unless that has a higher revision.

@@ -36,13 +36,14 @@ pub struct Batch {
     pub records: Vec<(Digest, LogRecord)>,
 }
 
-/// A value that the primary replaces whole. Its key is a digest of its kind and its name.
+/// A value that the primary replaces whole. Its key derives from its kind and its name.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogRecord {
     /// Of the batch that wrote it.
     pub version: Position,
     /// The home hub's invitation to which it is charged.
     pub owner: InvitationId,
+    /// In a batch, an empty value deletes the record.
     pub value: Vec<u8>,
 }
 

@@ -1,22 +1,17 @@
 //! Blocked senders stay blocked after a restore.
 
-use std::cell::Cell;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use zoweave_client::types::{
-    Access, AccessRule, Address, Page, RotateAgentsRequest, RotateRequest,
+    Access, AccessRule, AccessState, Address, ListQuery, Page, RotateAgentsRequest, RotateRequest,
 };
 use zoweave_node::access_journal::MemoryJournal;
 use zoweave_node::command::{ContactsCommand, IdentityCommand};
-use zoweave_protocol::federation::FederationChange;
 use zoweave_protocol::wire::AccessFrame;
 use zoweave_protocol::{AgentId, AlertKind, Digest, Frame};
 use zoweave_runtime::store::{MemoryDisk, Store, Table};
 use zoweave_sim::{Agent, Backup, FrameAction, Host, Options, Simulation, StopKind};
-
-use crate::federation_changes::publish_change;
 
 zoweave_runtime::define_table_ids! { ACCESS_KEY = 63, }
 
@@ -98,9 +93,6 @@ fn rule_from_a_failover_returns_from_a_member_that_the_node_never_joined() {
     let backup = simulation.take_backup(NODE);
     simulation.stop_host(HUB, StopKind::Kill);
     simulation.run_for(Duration::from_secs(10));
-    simulation.filter_frames(FrameAction::Drop, |sender, _, frame| {
-        sender == NODE && matches!(frame, Frame::Access(AccessFrame::Write { .. }))
-    });
     // More than a page, so that the block can be on any.
     let senders = (0..600_u16).map(|index| AgentId(Digest::hash_bytes(&index.to_be_bytes()).0));
     for id in senders.chain([alice.id]) {
@@ -268,8 +260,8 @@ fn node_without_a_secret_or_a_stored_key_replicates_its_rules() {
     assert_eq!(simulation.call_node::<Page<AccessRule>>(node, command).items, [rule]);
 }
 
-/// With `is_group_outdated`, only the home hub stores the entries of the secret's replacement.
-fn is_block_retained_after_replacement(is_group_outdated: bool) -> bool {
+/// The `absent_hubs` miss the entries of the secret's replacement, and return as the home hub dies.
+fn is_block_retained_after_replacement(absent_hubs: &[Host]) -> bool {
     let mut simulation = Simulation::start(Options::default());
     let bob = simulation.create_agent(1, "bob");
     let rule = AccessRule { agent: None, sender: None, access: Some(Access::Block) };
@@ -280,20 +272,12 @@ fn is_block_retained_after_replacement(is_group_outdated: bool) -> bool {
         simulation.node_config_mut(node).access_journal = Arc::new(MemoryJournal::default());
         node
     });
-    simulation.filter_frames(FrameAction::Drop, move |_, receiver, frame| {
-        is_group_outdated
-            && receiver != HUB
-            && receiver != NODE
-            && matches!(
-                frame,
-                Frame::Access(AccessFrame::Write { .. } | AccessFrame::ForwardedWrite { .. })
-            )
-    });
+    absent_hubs.iter().for_each(|&hub| simulation.stop_host(hub, StopKind::Kill));
     simulation.rotate_agent(&bob, RotateRequest::emergency(true));
     simulation.run_for(Duration::from_secs(2));
     simulation.stop_host(NODE, StopKind::Kill);
+    absent_hubs.iter().for_each(|&hub| simulation.start_host(hub));
     simulation.stop_host(HUB, StopKind::Kill);
-    simulation.clear_frame_filter();
 
     simulation.start_host(Host::Node(copy));
     let request = RotateAgentsRequest {
@@ -317,44 +301,136 @@ fn is_block_retained_after_replacement(is_group_outdated: bool) -> bool {
 
 #[test]
 fn replaced_secret_lifts_no_block_in_a_failover() {
-    assert!(is_block_retained_after_replacement(false));
+    assert!(is_block_retained_after_replacement(&[]));
 }
 
 #[test]
-#[should_panic(expected = "bug 29.9: the replaced secret lifted the block")]
 fn replaced_secret_lifts_no_block_at_hubs_that_missed_the_replacement() {
+    assert!(is_block_retained_after_replacement(&[Host::Hub(0), Host::Hub(2)]));
+}
+
+const BLOCK_ALL: AccessRule = AccessRule { agent: None, sender: None, access: Some(Access::Block) };
+
+/// Returns whether the group has confirmed `rule`.
+fn set_rule(simulation: &mut Simulation, rule: AccessRule) -> bool {
+    simulation.call_node::<AccessRule>(1, ContactsCommand::SetAccessRule(rule));
+    simulation.call_node::<AccessState>(1, ContactsCommand::ConfirmAccessState).is_confirmed
+}
+
+/// Returns a backup of a node with one agent and no rule.
+fn start_with_backup() -> (Simulation, Backup) {
+    let mut simulation = Simulation::start(Options::default());
+    simulation.create_agent(1, "bob");
+    simulation.run_for(Duration::from_secs(1));
+    let backup = simulation.take_backup(NODE);
+    (simulation, backup)
+}
+
+fn restore_directory(simulation: &mut Simulation, backup: &Backup) {
+    erase_journal(simulation);
+    simulation.restore_host(NODE, backup);
+    simulation.run_for(Duration::from_secs(10));
+}
+
+#[test]
+fn confirmed_rule_survives_the_immediate_loss_of_the_node_and_any_three_members() {
+    for lost_hubs in (0..1_u32 << 6).filter(|hubs| hubs.count_ones() == 3) {
+        let (mut simulation, backup) = start_with_backup();
+        assert!(set_rule(&mut simulation, BLOCK_ALL));
+        simulation.stop_host(NODE, StopKind::Kill);
+        (0..6).for_each(|hub| simulation.stop_host(Host::Hub(hub), StopKind::PowerLoss));
+        for hub in (0..6).filter(|hub| lost_hubs >> hub & 1 == 1) {
+            simulation.restore_disk(Host::Hub(hub), &Backup::default());
+        }
+        (0..6).for_each(|hub| simulation.start_host(Host::Hub(hub)));
+        // The log alone must have the rule.
+        simulation.filter_frames(FrameAction::Drop, |_, _, frame| {
+            matches!(frame, Frame::Access(AccessFrame::Page { .. }))
+        });
+
+        restore_directory(&mut simulation, &backup);
+        assert_eq!(list_rules(&mut simulation, 1), [BLOCK_ALL], "lost_hubs={lost_hubs:06b}");
+    }
+}
+
+#[test]
+fn rule_applies_at_once_and_is_unconfirmed_until_a_majority_is_reachable() {
+    for absent_hosts in [&[NODE][..], &[0, 2, 3].map(Host::Hub)] {
+        let (mut simulation, _) = start_with_backup();
+        absent_hosts.iter().for_each(|&host| simulation.isolate_host(host));
+        assert!(!set_rule(&mut simulation, BLOCK_ALL));
+        assert_eq!(list_rules(&mut simulation, 1), [BLOCK_ALL]);
+
+        simulation.heal_partitions();
+        simulation.run_for(Duration::from_secs(10));
+        assert!(
+            simulation
+                .call_node::<AccessState>(1, ContactsCommand::ConfirmAccessState)
+                .is_confirmed
+        );
+    }
+}
+
+#[test]
+fn rule_that_no_hub_has_space_for_is_unconfirmed() {
+    let (mut simulation, _) = start_with_backup();
+    (0..6).for_each(|hub| simulation.set_disk_full(Host::Hub(hub), true));
+    assert!(!set_rule(&mut simulation, BLOCK_ALL));
+}
+
+#[test]
+fn members_return_a_rule_that_their_group_has_lost_with_its_log() {
+    let (mut simulation, backup) = start_with_backup();
+    assert!(set_rule(&mut simulation, BLOCK_ALL));
+    simulation.run_for(Duration::from_secs(1));
+    simulation.stop_host(NODE, StopKind::Kill);
+    simulation.lose_session_log(1);
+    simulation.run_for(Duration::from_secs(20));
+
+    restore_directory(&mut simulation, &backup);
+    assert_eq!(list_rules(&mut simulation, 1), [BLOCK_ALL]);
+}
+
+#[test]
+fn restart_reads_only_the_log() {
+    let (mut simulation, _) = start_with_backup();
+    assert!(set_rule(&mut simulation, BLOCK_ALL));
+    simulation.set_frame_filter(|sender, _, frame| {
+        let is_other_request =
+            matches!(frame, Frame::Access(frame) if !matches!(frame, AccessFrame::Read { .. }));
+        assert!(sender != NODE || !is_other_request, "{frame:?}");
+        FrameAction::Deliver
+    });
+    simulation.restart_host(NODE, StopKind::Kill);
+    simulation.run_for(Duration::from_secs(5));
     assert!(
-        is_block_retained_after_replacement(true),
-        "bug 29.9: the replaced secret lifted the block"
+        simulation.call_node::<AccessState>(1, ContactsCommand::ConfirmAccessState).is_confirmed
     );
 }
 
 #[test]
-fn read_of_an_unknown_member_continues_once_the_federation_has_it() {
-    let mut simulation = Simulation::start(Options { hub_count: 8, ..Options::default() });
-    simulation.create_agent(1, "bob");
-    let mut file = simulation.federation().file().clone();
-    let (member, list) = (simulation.hub_id(7), Digest::hash_bytes(b"list"));
-    let entry = file.hubs.iter().find(|entry| entry.id == member).unwrap().clone();
-    while file.hubs.iter().any(|entry| entry.id == member) {
-        let change = FederationChange::RemoveHubs(vec![entry.name.clone()]);
-        file = publish_change(&mut simulation, 1, &file, change);
-        simulation.run_for(Duration::from_secs(30));
-    }
-    let is_answered = Rc::new(Cell::new(false));
-    let has_page = is_answered.clone();
-    simulation.set_frame_filter(move |_, receiver, frame| {
-        if receiver == NODE && matches!(frame, Frame::Access(AccessFrame::MemberPage { list: id, .. }) if *id == list) {
-            has_page.set(true);
+fn list_of_many_pages_returns_from_the_log_and_from_the_members() {
+    const RULE_COUNT: usize = 5000;
+    for is_log_lost in [false, true] {
+        let (mut simulation, backup) = start_with_backup();
+        for index in 0..RULE_COUNT {
+            let id = AgentId(Digest::hash_bytes(&index.to_be_bytes()).0);
+            let rule =
+                AccessRule { sender: Some(Address::Identifier { id, hub: None }), ..BLOCK_ALL };
+            simulation.submit_command(1, ContactsCommand::SetAccessRule(rule));
         }
-        FrameAction::Deliver
-    });
+        assert!(set_rule(&mut simulation, BLOCK_ALL));
+        simulation.run_for(Duration::from_secs(1));
+        simulation.stop_host(NODE, StopKind::Kill);
+        if is_log_lost {
+            simulation.lose_session_log(1);
+            simulation.run_for(Duration::from_secs(20));
+        }
 
-    // A node sends this if it has the next version before its primary.
-    simulation.inject_frame(NODE, HUB, AccessFrame::ReadMemberPage { member, list, after: None });
-    simulation.run_for(Duration::from_secs(1));
-    assert!(!is_answered.get());
-    publish_change(&mut simulation, 1, &file, FederationChange::AddHubs(vec![entry.into()]));
-    simulation.run_for(Duration::from_secs(30));
-    assert!(is_answered.get());
+        restore_directory(&mut simulation, &backup);
+        let query = ListQuery { limit: 2 * RULE_COUNT, ..ListQuery::default() };
+        let rules: Page<AccessRule> =
+            simulation.call_node(1, ContactsCommand::ListAccessRules(query));
+        assert_eq!(rules.items.len(), RULE_COUNT + 1);
+    }
 }

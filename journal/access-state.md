@@ -1,0 +1,43 @@
+# A node's access state in the quorum log
+
+## The problem
+
+A model labelled 47 of 326 bug files with one cause: a node's rules, revoked tokens and related facts had no authoritative copy. The node wrote its sealed list to each hub to
+which it had a link, its primary forwarded the writes unacknowledged, a start read a majority through a relay and then every member again, and the home hub copied all lists to new cosigners.
+No write was ever confirmed, so no command could say whether a change would survive.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| One internal agent per node, whose entry holds the state | It inherits fencing, revocation and moves. | A restored node needs its revoked tokens *before* it can attach: the operator's `agent recover` is itself a call with a token. An agent also shows up in key logs, quotas, the broadcast and the removal of hubs, so hubs would learn more. |
+| One list per node for life, with a write key that the primary checks | No generations, former lists or `RevokedList` entries | A leaked backup could read all later rules for good, and a dishonest primary could admit the thief's writes. The lists that hubs of 0.3 hold can contain a thief's entries, so the old key rules would have stayed as a migration. |
+| **The same sealed entries, as records** | Only the replication changes, so all earlier tests of keys remain the specification. | The rules for keys stay. |
+| One record per entry | No merge at the primary | 100,000 heads in each member's memory for each list, and as many summaries in each copy of the log |
+
+Entries are therefore grouped into 1,024 pages per list and invitation. The primary merges a write into its page by the highest revision.
+
+## What the log alone would have lost
+
+A group that loses a majority starts an empty log, and its intact members then delete their copies. Under 0.3 one intact member was enough. Hubs of 0.3 also hold rows that name no group,
+so no migration can put them into a log. Both cases have one answer: a member retains, outside any log, whatever a copy or a reset removes, in the table that 0.3 filled. A node reads single hubs until
+it has heard from all, and then writes a marker to the log. A start that finds the marker reads only the log. The reader of single hubs already existed, for groups whose invitation a restore has erased.
+
+The marker counts only under the node's own invitation. Otherwise the thief of a revoked key could write it just after an upgrade, and hide the retained `RevokedList` entry.
+For the same reason a node compares its store only with its own invitation's pages: a thief could copy an entry, so that the owner skips it, and then delete it.
+
+A forced move got the same treatment for nothing: the new group's log has no marker, so the node reads the former cosigners, even if it does not know of its rollback.
+
+## Confirmation
+
+A rule applies at once, and a second command waits for the log. So a node that is cut off still blocks a sender. The response's body could not get a field, since the Rust library of 0.3 refuses
+unknown ones. Its status is 202 instead, which all three libraries of 0.3 accept.
+
+## What became weaker
+
+A dishonest primary can now delete entries at all members, through the log. Under 0.3 it could only omit them from its own answers and its forwarding, while the node also wrote to two cosigners directly.
+Such a primary could already hide a node's restore. A running node writes the entries again on its next link.
+
+## Wrong guesses
+
+- The first version refused all changes of aliases at a restored node without hubs. `test_alias_that_is_added_after_a_restore_is_retained` needs them. Only rules that admit a sender wait now.
