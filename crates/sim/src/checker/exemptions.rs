@@ -74,6 +74,10 @@ pub enum Exemption {
     LostMailOfForkedSender,
     /// Such a copy was only at hubs, and a hub was restored or removed, or corrupted it.
     LostMailAtFaultyHub,
+    /// A node and a majority of its group have both lost an access rule.
+    RuleLostByMajority,
+    /// Bug 3.6: a node that was rolled back in place may change its key before it has read its list.
+    RuleLostByUnnoticedRollback,
     /// The history lacks the faults of links and disks that explain a health alert.
     UncheckedHealthAlert,
 }

@@ -48,6 +48,7 @@ pub enum Property {
     P5,
     NoFalseAlert,
     /// Mail that a hub or its recipient holds outlasts its sender's restore, and queues count no other.
+    /// A confirmed access rule outlasts the restore of its node's whole directory.
     NoSilentLoss,
     /// A condition on which the promises rest, and whose violation breaks one after further faults.
     Invariant,

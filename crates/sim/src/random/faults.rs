@@ -437,7 +437,8 @@ impl Driver {
         self.maybe_lose_sent_frames(host);
         self.simulation.request_stop(host, StopKind::Kill);
         self.discarded_states.push((host, self.simulation.take_backup(host)));
-        self.simulation.restore_disk(host, backup);
+        let backup = self.erase_journaled_rules(host, backup);
+        self.simulation.restore_disk(host, &backup);
         self.schedule_start(host, 0);
     }
 

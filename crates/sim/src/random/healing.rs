@@ -70,6 +70,7 @@ impl Driver {
         self.exchange_new_messages(timeout, MAX_EXCHANGE_COUNT)?;
         self.require_within(timeout, Property::P3, Self::check_tasks)?;
         self.check_deadlines().map_err(|detail| (Property::P3, detail))?;
+        self.require_within(timeout, Property::NoSilentLoss, Self::check_confirmed_rules)?;
         self.require_within(timeout, Property::NoSilentLoss, Self::check_held_mail)
     }
 
@@ -85,7 +86,7 @@ impl Driver {
         }
     }
 
-    fn count_exemption(&mut self, exemption: Exemption) {
+    pub(super) fn count_exemption(&mut self, exemption: Exemption) {
         *self.simulation.exemption_counts.entry(exemption).or_default() += 1;
     }
 

@@ -5,6 +5,7 @@
 //! then prefers the two hosts that took part in it. Faults end after a number of further actions
 //! rather than after a time, so they overlap whatever the waits are.
 
+mod access_rules;
 mod delegations;
 mod dishonest_home;
 mod drains;
@@ -34,6 +35,7 @@ use zoweave_protocol::wire::lookup::{Query, QueryMode};
 use zoweave_protocol::{AgentId, Federation, HubId, KeyEvent, TaskId};
 use zoweave_runtime::LinkId;
 
+use self::access_rules::RuleChanges;
 use self::dishonest_home::DishonestHome;
 use self::faults::Repair;
 use self::frame_loss::FrameLoss;
@@ -103,6 +105,7 @@ struct Driver {
     rule_removals: Vec<(usize, AccessRule)>,
     /// Each delegator, and its delegate.
     delegations: Vec<[Agent; 2]>,
+    rule_changes: RuleChanges,
     retiring_agents: Vec<AgentId>,
     /// The hubs to which an agent was ever told to move.
     move_targets: Vec<usize>,
@@ -167,6 +170,7 @@ impl Driver {
             expired_messages: Vec::new(),
             rule_removals: Vec::new(),
             delegations: Vec::new(),
+            rule_changes: RuleChanges::new(seed),
             retiring_agents: Vec::new(),
             move_targets: Vec::new(),
             federations: Vec::new(),
@@ -190,6 +194,7 @@ impl Driver {
         self.simulation.world.monitor.activity = Some(Vec::new());
         for _ in 0..self.profile.action_count {
             self.change_drain();
+            self.change_access_rule();
             let action = self.profile.draw_action(&mut self.rng);
             match self.profile.draw_deferral(&mut self.rng) {
                 Some(trigger) if self.deferred_actions.len() < MAX_DEFERRED_ACTION_COUNT => {

@@ -130,6 +130,7 @@ impl Driver {
 
     pub(super) fn replace_secret(&mut self) {
         let agent = self.choose_agent();
+        self.rule_changes.rekeyed_nodes.push(agent.node);
         self.simulation.submit_rotation(&agent, RotateRequest::emergency(true));
     }
 
