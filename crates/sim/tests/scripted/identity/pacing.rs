@@ -74,10 +74,12 @@ fn idle_agents_log_in_slowly_while_rounds_are_slow() {
     let initial_count = count_attached_agents(&mut simulation);
     simulation.run_for(SECOND / 4);
     let granted_count = count_attached_agents(&mut simulation);
-    assert!(granted_count - initial_count <= 512, "the window is 512 logins");
+    let early_count = granted_count - initial_count;
+    assert!(early_count <= 512 + 600 / 8, "{early_count} logins exceed the window and the pace");
     simulation.run_for(2 * SECOND);
     let paced_count = count_attached_agents(&mut simulation) - granted_count;
     assert!((1..600).contains(&paced_count), "{paced_count} logins");
+    assert!(early_count + paced_count < 512 + 600, "{early_count} and {paced_count} logins");
 
     simulation.timing_mut().sync_latency = usual_latency;
     simulation.run_for(3 * SECOND);
