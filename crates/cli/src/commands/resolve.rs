@@ -4,14 +4,17 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
+use futures_util::StreamExt;
 use zoweave_client::types::{Address, IdentityInfo, IdentityStatus};
-use zoweave_protocol::Settings;
+use zoweave_protocol::{AgentId, Federation, HubId, Settings};
 use zoweave_runtime::config::load_federation;
-use zoweave_runtime::unauthenticated::{ResolvedStatus, resolve_agent};
+use zoweave_runtime::unauthenticated::{ResolvedAgent, ResolvedStatus, resolve_agent};
 
 use super::connection::NodeArguments;
 use super::wait_reason::report_delay;
 use crate::output::{Output, format_fields, format_optional};
+
+const MAX_CONCURRENT_QUERY_COUNT: usize = 64;
 
 #[derive(Debug, clap::Args)]
 pub struct ResolveCommand {
@@ -47,9 +50,9 @@ async fn resolve_without_node(federation_path: &Path, address: &Address) -> Resu
         bail!("with --federation the address must be IDENTIFIER@hub, not {address}");
     };
     let federation = load_federation(federation_path)?;
-    let hub = (federation.find_hub(hub_name))
+    let hub = (federation.resolve_hub_name(hub_name))
         .with_context(|| format!("{} has no hub named {hub_name:?}", federation_path.display()))?;
-    let resolved = (resolve_agent(&federation, &Settings::default(), *id, hub.id).await)
+    let resolved = (find_agent(&federation, *id, hub).await)
         .with_context(|| format!("cannot resolve {address}"))?;
     let (status, notice) = match &resolved.status {
         ResolvedStatus::Verified(notice) => (IdentityStatus::Verified, Some(notice)),
@@ -66,6 +69,31 @@ async fn resolve_without_node(federation_path: &Path, address: &Address) -> Resu
         notice,
         &federation,
     ))
+}
+
+/// Asks every hub if the agent may have moved from a removed or replaced one.
+async fn find_agent(federation: &Federation, agent: AgentId, home: HubId) -> Result<ResolvedAgent> {
+    let settings = Settings::default();
+    let is_unknown = |resolved: &ResolvedAgent| matches!(resolved.status, ResolvedStatus::Unknown);
+    if federation.get_hub(home).is_some() {
+        let resolved = resolve_agent(federation, &settings, agent, home).await?;
+        if !is_unknown(&resolved) || federation.list_predecessors(home).next().is_none() {
+            return Ok(resolved);
+        }
+    }
+    let mut results = (futures_util::stream::iter(federation.hubs()))
+        .map(|hub| resolve_agent(federation, &settings, agent, hub.id))
+        .buffer_unordered(MAX_CONCURRENT_QUERY_COUNT);
+    let mut outcome = None;
+    while let Some(result) = results.next().await {
+        match result {
+            Ok(resolved) if !is_unknown(&resolved) => return Ok(resolved),
+            // The agent is unknown only if every hub says so.
+            _ if matches!(outcome, Some(Err(_))) => {}
+            result => outcome = Some(result),
+        }
+    }
+    Ok(outcome.expect("a federation has hubs")?)
 }
 
 fn format_identity(info: &IdentityInfo) -> String {

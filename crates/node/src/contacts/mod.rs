@@ -51,16 +51,18 @@ pub fn resolve_address(
     let get_own_hub = |id| identity.get_agent(id).map(|agent| agent.hub());
     match address {
         Address::Identifier { id, hub: None } => Ok((*id, get_own_hub(*id))),
-        Address::Identifier { id, hub: Some(name) } => match context.federation.find_hub(name) {
-            Some(hub) => Ok((*id, Some(hub.id))),
-            // An address outlives the hub that its agent moved away from. The log names the new one.
-            None if get_own_hub(*id).is_some() || pins::is_pinned(&context.io.store, *id) => {
-                Ok((*id, get_own_hub(*id)))
+        Address::Identifier { id, hub: Some(name) } => {
+            match context.federation.resolve_hub_name(name) {
+                Some(hub) => Ok((*id, Some(hub))),
+                // An address outlives the hub that its agent moved away from. The log names the new one.
+                None if get_own_hub(*id).is_some() || pins::is_pinned(&context.io.store, *id) => {
+                    Ok((*id, get_own_hub(*id)))
+                }
+                None => Err(ApiError::invalid_request(format!(
+                    "the federation has no hub named {name:?}; if the agent moved, use its new address"
+                ))),
             }
-            None => Err(ApiError::invalid_request(format!(
-                "the federation has no hub named {name:?}; if the agent moved, use its new address"
-            ))),
-        },
+        }
         Address::Name(name) => {
             let destination = context.io.store.get(&ALIASES, name);
             destination.or_else(|| identity.find_agent(name).map(|id| (id, get_own_hub(id)))).ok_or_else(|| {

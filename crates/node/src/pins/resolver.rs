@@ -104,6 +104,8 @@ struct Lookup {
     fallback_group: Option<HubId>,
     /// How many hubs have yet to answer `Unknown` before the agent counts as unknown.
     undecided_hub_count: usize,
+    /// Whether [`Pins::query_other_hubs`] has added its queries.
+    has_queried_other_hubs: bool,
     /// The result of an export that is fetching its missing KERI receipts.
     export_result: Option<LookupResult>,
 }
@@ -243,6 +245,7 @@ impl Pins {
             tags: Vec::new(),
             fallback_group,
             undecided_hub_count: hubs.len(),
+            has_queried_other_hubs: false,
             export_result: None,
         };
         self.resolver.lookups.insert(key, lookup);
@@ -291,7 +294,7 @@ impl Pins {
             return self.finish_lookup(context, key, LookupResult::Status(answer.status));
         }
         let queried_tip = exchange.cursor.known_tip;
-        let result = match (exchange.cursor.advance(&answer, &outcome), answer.status) {
+        let mut result = match (exchange.cursor.advance(&answer, &outcome), answer.status) {
             (Continuation::QueryAgain, _) => return self.resolver.queue_query(context, exchange),
             (Continuation::Invalid, _) => LookupResult::InvalidAnswer,
             (Continuation::Complete, AnswerStatus::Noticed(notice)) => {
@@ -308,9 +311,13 @@ impl Pins {
             }
             return;
         }
-        if matches!(kind, LookupKind::Notice(_) | LookupKind::Report(..))
-            && let Some(Peer { tip, home, .. }) = self.get_peer(context, agent)
-        {
+        let needs_notice = matches!(kind, LookupKind::Notice(_) | LookupKind::Report(..));
+        if needs_notice && matches!(exchange.mode, QueryMode::Log { .. }) {
+            // A cosigner's log matters only if it names another home hub.
+            (exchange.mode, result) =
+                (QueryMode::Notice, LookupResult::Status(AnswerStatus::Unreachable));
+        }
+        if needs_notice && let Some(Peer { tip, home, .. }) = self.get_peer(context, agent) {
             // Each repetition needs a pin that has advanced, so no hub can cause a loop.
             let is_overtaken = matches!(result, LookupResult::InvalidNotice(_))
                 || (matches!(kind, LookupKind::Report(..))
@@ -323,7 +330,43 @@ impl Pins {
                 return self.resolver.queue_query(context, Exchange { home, cursor, ..exchange });
             }
         }
-        self.finish_exchange(context, key, result);
+        if !(needs_notice && self.query_other_hubs(context, exchange, &result)) {
+            self.finish_exchange(context, key, result);
+        }
+    }
+
+    /// Looks for an agent that has moved, where the hub in its address cannot refer to the new one.
+    /// Returns whether it has added queries, which it does once per lookup.
+    fn query_other_hubs(
+        &mut self,
+        context: &Context,
+        exchange: Exchange,
+        result: &LookupResult,
+    ) -> bool {
+        let (Exchange { key, home, .. }, federation) = (exchange, &*context.federation);
+        let lookup = &mut self.resolver.lookups[&key];
+        let queries: Vec<_> = match (result, federation.get_group(home)) {
+            _ if lookup.has_queried_other_hubs || !lookup.tags.is_empty() => return false,
+            // The group of a lost hub has no primary once its nodes have left.
+            (LookupResult::Status(AnswerStatus::Unreachable), Some(group)) => {
+                group.cosigners.iter().map(|&member| (home, QueryMode::Log { member })).collect()
+            }
+            (LookupResult::Status(AnswerStatus::Unknown), _)
+                if lookup.undecided_hub_count == 1
+                    && federation.list_predecessors(home).next().is_some() =>
+            {
+                lookup.undecided_hub_count = federation.hubs().len() - 1;
+                let hubs = federation.hubs().iter().filter(|hub| hub.id != home);
+                hubs.map(|hub| (hub.id, QueryMode::Notice)).collect()
+            }
+            _ => return false,
+        };
+        lookup.has_queried_other_hubs = true;
+        let cursor = PageCursor::new(self.table.get_tip(&context.io.store, key.0));
+        for (home, mode) in queries {
+            self.resolver.queue_query(context, Exchange { key, home, mode, cursor });
+        }
+        true
     }
 
     /// Gives a group the pinned events after its `tip`. A restore can erase an event that has reached
@@ -396,8 +439,10 @@ impl Pins {
         if is_final {
             self.finish_lookup(context, key, result);
         } else if lookup.tags.is_empty() {
-            let hub_count =
-                if key.1 == LookupKind::Search { context.federation.hubs().len() } else { 1 };
+            let hub_count = match key.1 {
+                LookupKind::Search => context.federation.hubs().len(),
+                _ => lookup.undecided_hub_count.max(1),
+            };
             self.resolver.timers.set(key, lookup.started_at + RETRY_INTERVAL * hub_count as u32);
         }
     }

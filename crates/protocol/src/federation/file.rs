@@ -24,6 +24,10 @@ pub struct FederationFile {
     pub hubs: Vec<HubEntry>,
     #[serde(default)]
     pub locations: BTreeMap<HubId, HubLocation>,
+    /// The names that hubs had when they were removed or replaced, oldest first. Addresses with
+    /// them keep working.
+    #[serde(default)]
+    pub former_names: Vec<FormerName>,
     pub signatures: BTreeMap<PublicKey, Signature>,
 }
 
@@ -81,6 +85,14 @@ pub struct FormerGroup {
     pub replaced_at: Timestamp,
 }
 
+/// If the file still lists the hub `id`, it was replaced, and its agents are to leave it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FormerName {
+    pub name: String,
+    pub id: HubId,
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum FederationError {
     #[error("malformed federation file: {0}")]
@@ -126,8 +138,8 @@ pub enum FederationError {
 impl FederationFile {
     /// Creates version 1, with no hubs.
     pub fn new(maintainers: Maintainers, issued_at: Timestamp) -> Self {
-        let (hubs, locations, signatures) = Default::default();
-        Self { version: 1, issued_at, maintainers, hubs, locations, signatures }
+        let (hubs, locations, former_names, signatures) = Default::default();
+        Self { version: 1, issued_at, maintainers, hubs, locations, former_names, signatures }
     }
 
     /// Creates a complete version 1 that has one maintainer.
@@ -148,8 +160,8 @@ impl FederationFile {
             .map_err(FederationError::Malformed)
     }
 
-    /// Omits empty `locations` and unset hints, so that an operator can go back to a release from before
-    /// those fields. The binary encoding cannot omit a field.
+    /// Omits empty `locations` and `former_names`, and unset hints, so that an operator can go back to a
+    /// release from before those fields. The binary encoding cannot omit a field.
     pub fn to_json(&self) -> String {
         let mut value = serde_json::to_value(self).expect("a federation file is serializable");
         let locations = value["locations"].as_object_mut().into_iter().flatten();
@@ -158,6 +170,9 @@ impl FederationFile {
         }
         if let Some(fields) = value.as_object_mut().filter(|_| self.locations.is_empty()) {
             fields.shift_remove("locations");
+        }
+        if let Some(fields) = value.as_object_mut().filter(|_| self.former_names.is_empty()) {
+            fields.shift_remove("former_names");
         }
         format!("{value:#}\n")
     }
@@ -183,6 +198,7 @@ impl FederationFile {
     pub(super) fn append_hubs(&mut self, descriptors: Vec<HubDescriptor>) {
         for descriptor in descriptors {
             self.set_location(descriptor.id, descriptor.location.clone());
+            self.former_names.retain(|former| former.id != descriptor.id);
             self.hubs.push(descriptor.into());
         }
     }
@@ -260,7 +276,8 @@ impl FederationFile {
     }
 
     /// Signatures cover the binary encoding, so reformatting the JSON does not invalidate them.
-    /// Each later hint is a suffix that is omitted if empty, so earlier files keep their signatures.
+    /// Each later list is a suffix that is omitted if it and all after it are empty, so earlier files
+    /// keep their signatures.
     fn signed_fields(&self) -> impl Serialize {
         #[derive(Serialize)]
         #[serde(untagged)]
@@ -268,15 +285,17 @@ impl FederationFile {
             Absent,
             Present(Vec<T>),
         }
-        fn collect_suffix<T>(items: impl Iterator<Item = T>) -> Suffix<T> {
+        fn collect_suffix<T>(items: impl Iterator<Item = T>, is_last: bool) -> Suffix<T> {
             let items = Vec::from_iter(items);
-            if items.is_empty() { Suffix::Absent } else { Suffix::Present(items) }
+            if items.is_empty() && is_last { Suffix::Absent } else { Suffix::Present(items) }
         }
         let locations = || self.locations.iter();
         let regions = locations().map(|(hub, hints)| (hub, &hints.region, &hints.failure_domain));
         let areas = locations().filter_map(|(hub, hints)| Some((hub, hints.area.as_ref()?)));
-        let (regions, areas) = (collect_suffix(regions), collect_suffix(areas));
-        (self.version, self.issued_at, &self.maintainers, &self.hubs, regions, areas)
+        let is_last = self.former_names.is_empty();
+        let (regions, areas) = (collect_suffix(regions, is_last), collect_suffix(areas, is_last));
+        let names = collect_suffix(self.former_names.iter(), true);
+        (self.version, self.issued_at, &self.maintainers, &self.hubs, regions, areas, names)
     }
 }
 

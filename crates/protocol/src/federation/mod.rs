@@ -12,7 +12,7 @@ mod tests;
 use std::sync::Arc;
 
 pub use self::file::{
-    FederationError, FederationFile, FormerGroup, HubDescriptor, HubEntry, Maintainers,
+    FederationError, FederationFile, FormerGroup, FormerName, HubDescriptor, HubEntry, Maintainers,
 };
 pub use self::location::HubLocation;
 pub use self::planning::FederationChange;
@@ -112,6 +112,34 @@ impl Federation {
         let indexes = &self.0.indexes_by_name;
         let index = indexes.get(name).or_else(|| indexes.get(&name.to_ascii_lowercase()))?;
         Some(&self.hubs()[*index])
+    }
+
+    /// Returns the hub that an address with `name` refers to. That hub may have left the federation.
+    pub fn resolve_hub_name(&self, name: &str) -> Option<HubId> {
+        self.find_hub(name).map(|hub| hub.id).or_else(|| {
+            let mut names = self.file().former_names.iter();
+            names.rfind(|former| former.name.eq_ignore_ascii_case(name)).map(|former| former.id)
+        })
+    }
+
+    /// Lists the hubs that had the name of `hub` before it.
+    pub fn list_predecessors(&self, hub: HubId) -> impl Iterator<Item = HubId> {
+        let (name, names) = (self.get_hub(hub).map(|hub| &hub.name), &self.file().former_names);
+        names.iter().filter(move |former| Some(&former.name) == name).map(|former| former.id)
+    }
+
+    /// Whether `hub` is listed only until its agents have moved.
+    pub fn is_replaced(&self, hub: HubId) -> bool {
+        self.get_hub(hub).is_some() && self.has_former_name(hub)
+    }
+
+    /// Whether `hub` has left. A hub that this version does not list may also be a later one.
+    pub fn is_removed(&self, hub: HubId) -> bool {
+        self.get_hub(hub).is_none() && self.has_former_name(hub)
+    }
+
+    fn has_former_name(&self, hub: HubId) -> bool {
+        self.file().former_names.iter().any(|former| former.id == hub)
     }
 
     /// Whether the two hubs have one operator or one failure domain, or either is not listed.

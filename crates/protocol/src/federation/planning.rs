@@ -1,7 +1,7 @@
 //! Turns a maintainer's request into a series of versions, each a safe step from the one before.
 
 use super::assignment::Assignment;
-use super::{FederationError, FederationFile, HubDescriptor, HubLocation, Maintainers};
+use super::{FederationError, FederationFile, FormerName, HubDescriptor, HubLocation, Maintainers};
 use crate::Timestamp;
 
 /// Hubs are named in any letter case.
@@ -11,6 +11,9 @@ pub enum FederationChange {
     AddHubs(Vec<HubDescriptor>),
     /// Also replaces these hubs in every group that they cosign for, where another hub is available.
     RemoveHubs(Vec<String>),
+    /// Adds a hub under the name of a listed one, which is renamed to `NAME-replaced` and stays until
+    /// its agents have moved.
+    ReplaceHub(HubDescriptor),
     SetAddress {
         hub: String,
         address: String,
@@ -53,7 +56,10 @@ impl FederationFile {
         let mut plan =
             Plan { base: self, versions: Vec::new(), issued_at: issued_at.max(self.issued_at) };
         match change {
-            FederationChange::AddHubs(descriptors) => plan.add_hubs(descriptors)?,
+            FederationChange::AddHubs(descriptors) => plan.add_hubs(self.clone(), descriptors)?,
+            FederationChange::ReplaceHub(descriptor) => {
+                plan.add_hubs(self.release_name(&descriptor.name)?, vec![descriptor])?
+            }
             FederationChange::RemoveHubs(names) => plan.remove_hubs(&names)?,
             FederationChange::SetAddress { hub, address } => {
                 let mut draft = self.clone();
@@ -83,6 +89,19 @@ impl FederationFile {
             FederationChange::ReassignCosigners => plan.reassign_cosigners()?,
         }
         Ok(plan.versions)
+    }
+
+    /// Renames the hub that has `name`.
+    fn release_name(&self, name: &str) -> Result<Self, FederationError> {
+        let (index, mut draft) = (self.find_index(name)?, self.clone());
+        let (name, id) = (self.hubs[index].name.clone(), self.hubs[index].id);
+        let new_name = format!("{name}-replaced");
+        for hub in &mut draft.hubs {
+            let names = hub.cosigners.iter_mut().chain([&mut hub.name]);
+            names.filter(|other| **other == name).for_each(|other| other.clone_from(&new_name));
+        }
+        draft.former_names.push(FormerName { name, id });
+        Ok(draft)
     }
 
     fn replace_cosigner(
@@ -118,13 +137,16 @@ impl FederationFile {
 
 impl Plan<'_> {
     /// New groups start at their full size. Existing ones grow by one cosigner per version.
-    fn add_hubs(&mut self, descriptors: Vec<HubDescriptor>) -> Result<(), FederationError> {
+    fn add_hubs(
+        &mut self,
+        mut draft: FederationFile,
+        descriptors: Vec<HubDescriptor>,
+    ) -> Result<(), FederationError> {
         let old_hub_count = self.base.hubs.len();
         let grow_old_groups = |draft: &mut FederationFile| {
             let mut assignment = Assignment::new(draft);
             (0..old_hub_count).filter(|&home| assignment.grow_group(home)).count()
         };
-        let mut draft = self.create_draft();
         draft.append_hubs(descriptors);
         let new_hubs = old_hub_count..draft.hubs.len();
         let mut assignment = Assignment::new(&mut draft);
@@ -169,6 +191,7 @@ impl Plan<'_> {
         let mut draft = self.create_draft();
         for hub in draft.hubs.extract_if(.., |hub| names.contains(&hub.name)) {
             draft.locations.remove(&hub.id);
+            draft.former_names.push(FormerName { name: hub.name, id: hub.id });
         }
         self.push_version(draft)
     }

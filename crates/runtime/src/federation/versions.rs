@@ -12,38 +12,38 @@ use crate::{Store, Table};
 
 const VERSIONS: Table<u32, FederationFile> = Table::new(table_ids::FEDERATION_VERSIONS);
 
+type Signatures = BTreeMap<PublicKey, Signature>;
+type LocationsOfFormat2 = BTreeMap<HubId, (Option<String>, Option<String>)>;
+type FileOfFormat2 = (u32, Timestamp, Maintainers, Vec<HubEntry>, LocationsOfFormat2, Signatures);
+const VERSIONS_OF_FORMAT_2: Table<u32, FileOfFormat2> = Table::new(table_ids::FEDERATION_VERSIONS);
+
 pub const ADD_HUB_LOCATIONS: Migration = Migration {
     format_version: 2,
     name: "add_hub_locations",
     run_batch: |batch| {
-        type OldFile = (u32, Timestamp, Maintainers, Vec<HubEntry>, BTreeMap<PublicKey, Signature>);
+        type OldFile = (u32, Timestamp, Maintainers, Vec<HubEntry>, Signatures);
         const OLD_VERSIONS: Table<u32, OldFile> = Table::new(table_ids::FEDERATION_VERSIONS);
         batch.rewrite_rows(&OLD_VERSIONS, |store, _, old| {
             let (version, issued_at, maintainers, hubs, signatures) = old;
-            let empty = FederationFile::new(maintainers, issued_at);
-            store_version(store, &FederationFile { version, hubs, signatures, ..empty });
+            let file = (version, issued_at, maintainers, hubs, BTreeMap::new(), signatures);
+            store.put(&VERSIONS_OF_FORMAT_2, &version, &file);
         })
     },
 };
 
-/// A row that [`ADD_HUB_LOCATIONS`] wrote has no locations, and so is the same in both formats.
+/// Also adds the empty `former_names`.
 pub const ADD_HUB_AREAS: Migration = Migration {
     format_version: 4,
     name: "add_hub_areas",
     run_batch: |batch| {
-        type OldLocations = BTreeMap<HubId, (Option<String>, Option<String>)>;
-        type Signatures = BTreeMap<PublicKey, Signature>;
-        type OldFile = (u32, Timestamp, Maintainers, Vec<HubEntry>, OldLocations, Signatures);
-        const OLD_VERSIONS: Table<u32, OldFile> = Table::new(table_ids::FEDERATION_VERSIONS);
-        batch.rewrite_rows(&OLD_VERSIONS, |store, _, old| {
+        batch.rewrite_rows(&VERSIONS_OF_FORMAT_2, |store, _, old| {
             let (version, issued_at, maintainers, hubs, locations, signatures) = old;
             let add_area = |(hub, (region, failure_domain))| {
                 (hub, HubLocation { area: None, region, failure_domain })
             };
             let locations = locations.into_iter().map(add_area).collect();
-            let file =
-                FederationFile { version, issued_at, maintainers, hubs, locations, signatures };
-            store_version(store, &file);
+            let empty = FederationFile::new(maintainers, issued_at);
+            store_version(store, &FederationFile { version, hubs, locations, signatures, ..empty });
         })
     },
 };
@@ -118,7 +118,7 @@ mod tests {
         };
         let (hubs, key) = ((0..2).map(describe_hub).collect(), SigningKey::from_seed([1; 32]));
         let file = FederationFile::create_signed(hubs, &key, Timestamp(1));
-        let FederationFile { version, issued_at, maintainers, hubs, locations, signatures } =
+        let FederationFile { version, issued_at, maintainers, hubs, locations, signatures, .. } =
             file.clone();
         let drop_area = |(hub, hints): (_, HubLocation)| (hub, hints.region, hints.failure_domain);
         let locations = Vec::from_iter(locations.into_iter().map(drop_area));

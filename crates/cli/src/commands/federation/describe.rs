@@ -1,6 +1,6 @@
 //! Shows a federation, and every difference that a maintainer's signature would approve.
 
-use zoweave_protocol::federation::FederationFile;
+use zoweave_protocol::federation::{FederationFile, FormerName};
 use zoweave_protocol::{Federation, HubEntry};
 
 use super::plan::Plan;
@@ -47,6 +47,13 @@ fn list_changes(previous: &FederationFile, next: &FederationFile) -> Vec<String>
     let removed_hubs =
         previous.hubs.iter().filter(|old| next.hubs.iter().all(|hub| hub.id != old.id));
     changes.extend(removed_hubs.map(|hub| format!("remove {}", hub.name)));
+    // A name that is listed here makes nodes leave that hub, and redirects addresses.
+    for (verb, first, second) in [("record", next, previous), ("drop", previous, next)] {
+        let names = first.former_names.iter().filter(|name| !second.former_names.contains(name));
+        changes.extend(names.map(|FormerName { name, id }| {
+            format!("{verb} {name} as a former name of key {id}, whose agents must move")
+        }));
+    }
     for hub in &next.hubs {
         let Some(old) = previous.hubs.iter().find(|old| old.id == hub.id) else {
             let [name, operator, address, area, region, domain, cosigners] = list_fields(next, hub);

@@ -39,6 +39,12 @@ pub enum FederationCommand {
         #[arg(required = true)]
         hubs: Vec<String>,
     },
+    /// Give a hub's name to a hub with a new key; nodes with a fallback invitation then leave the old one
+    ReplaceHub {
+        file: PathBuf,
+        /// The new hub's hub.json, with the name of the hub that it replaces
+        descriptor: PathBuf,
+    },
     /// Change the address of a hub
     SetAddress {
         file: PathBuf,
@@ -148,6 +154,9 @@ impl FederationCommand {
             }
             Self::RemoveHub { file, hubs } => {
                 plan_change(&file, FederationChange::RemoveHubs(hubs))?
+            }
+            Self::ReplaceHub { file, descriptor } => {
+                plan_change(&file, FederationChange::ReplaceHub(read_descriptor(&descriptor)?))?
             }
             Self::SetAddress { file, hub, address } => {
                 plan_change(&file, FederationChange::SetAddress { hub, address })?
