@@ -56,10 +56,14 @@ pub enum AlertKind {
     Failover,
     /// Another replica of a node has become the active one.
     Takeover,
+    /// A node moves its agents away from a lost or replaced home hub.
+    Evacuation,
+    /// A node's home hub is lost or replaced, and the node cannot move its agents.
+    MoveRequired,
 }
 
 impl AlertKind {
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 16] = [
         Self::Duplicity,
         Self::Clone,
         Self::Rollback,
@@ -74,6 +78,8 @@ impl AlertKind {
         Self::HubRestored,
         Self::Failover,
         Self::Takeover,
+        Self::Evacuation,
+        Self::MoveRequired,
     ];
 
     pub fn as_str(self) -> &'static str {
@@ -92,6 +98,8 @@ impl AlertKind {
             Self::HubRestored => "hub_restored",
             Self::Failover => "failover",
             Self::Takeover => "takeover",
+            Self::Evacuation => "evacuation",
+            Self::MoveRequired => "move_required",
         }
     }
 
@@ -126,11 +134,17 @@ impl AlertKind {
             Self::Takeover => {
                 "start or replace the former active replica; see docs/runbooks/replicas.md"
             }
+            Self::Evacuation => {
+                "back up secrets/ and add another fallback hub; see docs/runbooks/survive-a-lost-hub.md"
+            }
+            Self::MoveRequired => {
+                "move the agents before their notices expire; see docs/runbooks/survive-a-lost-hub.md"
+            }
             Self::ColdStart => {
                 "none unless the hubs were restored; then see docs/runbooks/restore.md"
             }
             Self::HubClone => {
-                "stop the other process; if it is not yours, see docs/runbooks/replace-a-stolen-hub-key.md"
+                "stop the other process; if it is not yours, see docs/runbooks/replace-a-hub-key.md"
             }
         }
     }

@@ -9,6 +9,7 @@ from audit.settings import HUB_COUNT, PROGRESS_TIMEOUT_S
 COSIGNER_THRESHOLD = 3
 ROUNDS_FAILING_DELAY_MS = 60_000
 FAILOVER_DELAYS_PER_NOTICE_TTL = 24
+HUB_LOSS_DELAYS_PER_NOTICE_TTL = 3
 
 
 def check_alert_causes(observations: Observations) -> Iterator[Case]:
@@ -59,7 +60,9 @@ def _is_explained(observations: Observations, alert: Record) -> bool:
         case "rounds_failing":
             return bool(raised_at - fault_started_at >= ROUNDS_FAILING_DELAY_MS)
         case "failover":
-            return _follows_hub_outage(observations, alert)
+            return _follows_hub_outage(observations, alert, FAILOVER_DELAYS_PER_NOTICE_TTL)
+        case "move_required":
+            return _follows_hub_outage(observations, alert, HUB_LOSS_DELAYS_PER_NOTICE_TTL)
         case "takeover":
             return _has_own_term(observations, alert)
         case _:
@@ -98,9 +101,9 @@ def _follows_restore(observations: Observations, alert: Record) -> bool:
     )
 
 
-def _follows_hub_outage(observations: Observations, alert: Record) -> bool:
+def _follows_hub_outage(observations: Observations, alert: Record, delays_per_ttl: int) -> bool:
     """Return whether another hub's outage began at least the alert's delay ago, and is recent."""
-    delay_ms = get_options(observations)["notice_ttl_ms"] / FAILOVER_DELAYS_PER_NOTICE_TTL
+    delay_ms = get_options(observations)["notice_ttl_ms"] / delays_per_ttl
     outages = [*filter(_is_hub, observations["stop"] + observations["pause"])]
     return any(
         outage.process != alert.process

@@ -1,6 +1,8 @@
 //! No false alert: each alert follows a fault of the kind that it reports.
 
-use zoweave_protocol::{AgentId, AlertKind};
+use std::collections::BTreeMap;
+
+use zoweave_protocol::{AgentId, Alert, AlertKind, HubId, Timestamp};
 
 use super::log_model::EntryLossCause;
 use super::model::{Attach, is_group_restore_alert};
@@ -8,10 +10,39 @@ use super::{Check, Exemption, Model, ensure};
 use crate::history::Record;
 use crate::{Host, Observation};
 
-pub(super) struct AlertCheck;
+#[derive(Default)]
+pub(super) struct AlertCheck {
+    /// By node and home hub, the time of the latest notice that was sent for one of the node's agents.
+    notice_times: BTreeMap<(usize, HubId), Timestamp>,
+}
+
+impl AlertCheck {
+    /// Whether the hub that `alert` names was removed or replaced, or has long given `node` no notice.
+    fn has_lost_hub(&self, model: &Model, node: usize, alert: &Alert) -> bool {
+        let name = alert.detail.split(' ').nth(1).unwrap_or_default();
+        let Some((hub, is_leaving)) = model.find_hub(name) else { return false };
+        let notice_time = self.notice_times.get(&(node, hub)).copied().unwrap_or_default();
+        // A hub can send a notice after the node has last heard from it.
+        let min_age = model.settings.notice_ttl / 4;
+        let clock_error = model.clocks.compute_error(model.list_hosts(), 0);
+        is_leaving
+            || notice_time + min_age <= alert.raised_at
+            || model.apply_exemption(
+                Exemption::ClockError,
+                notice_time + min_age <= alert.raised_at + clock_error,
+            )
+    }
+}
 
 impl Check<'_> for AlertCheck {
     fn check_record(&mut self, model: &Model, record: &Record) -> Result<(), String> {
+        if let Observation::NoticeSent { receiver: Host::Node(node), ref notice, .. } =
+            record.observation
+            && model.list_nodes(notice.agent).contains(&node)
+        {
+            let time = self.notice_times.entry((node, notice.home())).or_default();
+            *time = notice.issued_at().max(*time);
+        }
         let Observation::Alert { host, ref alert } = record.observation else { return Ok(()) };
         let uptime = record.time.duration_since(model.get_host(host).started_at);
         let has_cause = match (alert.kind, alert.agent) {
@@ -29,6 +60,9 @@ impl Check<'_> for AlertCheck {
                 _,
             ) => {
                 model.apply_exemption(Exemption::UncheckedHealthAlert, matches!(host, Host::Hub(_)))
+            }
+            (AlertKind::Evacuation | AlertKind::MoveRequired, _) => {
+                matches!(host, Host::Node(node) if self.has_lost_hub(model, node, alert))
             }
             (kind, Some(agent)) => {
                 has_cause(model, host, kind, agent)

@@ -103,7 +103,7 @@ pub(crate) fn check_records<'a>(
         (Property::P4, &mut causes::CauseCheck::default()),
         (Property::P4, &mut tasks::TaskCheck::default()),
         (Property::P5, &mut duplicity::DuplicityCheck::default()),
-        (Property::NoFalseAlert, &mut alerts::AlertCheck),
+        (Property::NoFalseAlert, &mut alerts::AlertCheck::default()),
         (Property::NoFalseAlert, &mut held_mail::DeadLetterCheck),
         (Property::Invariant, &mut claim_invariants::ClaimInvariants::default()),
         (Property::Invariant, &mut quorum_invariants::QuorumInvariants::default()),

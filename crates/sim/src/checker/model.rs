@@ -385,6 +385,19 @@ impl<'a> Model<'a> {
         })
     }
 
+    /// Finds a hub by its first name or its key, with whether any version has removed or replaced it.
+    pub fn find_hub(&self, name: &str) -> Option<(HubId, bool)> {
+        let mut hubs = self.federations.iter().flat_map(|federation| federation.hubs());
+        let id = hubs.find(|hub| hub.name == name || hub.id.to_string() == name)?.id;
+        let is_leaving =
+            |federation: &&Federation| federation.is_removed(id) || federation.is_replaced(id);
+        Some((id, self.federations.iter().any(is_leaving)))
+    }
+
+    pub fn list_hosts(&self) -> impl Iterator<Item = Host> {
+        self.hosts.keys().copied()
+    }
+
     pub fn get_host(&self, host: Host) -> HostModel {
         self.hosts.get(&host).copied().unwrap_or_default()
     }
