@@ -34,7 +34,7 @@ The runs on 40 machines predate resumed sessions, the machine thread and the con
 |---|---|
 | A lost machine costs at most 3 s. | 1.5 to 3.3 s on separate machines, not traced ([replica-machines.md](replica-machines.md)) |
 | A standby adds at most 3 ms. | Within that on one machine at 200 messages a second, and not shown on separate ones |
-| Replicas | A restart copies the whole store. Agents cannot move while their node has standbys. A new store format needs one restart without a standby. |
+| Replicas | A restart copies the whole store. A new store format needs one restart without a standby. |
 | Files at 200 MB/s, without delaying small messages | 136 to 193 MB/s, and small messages take twice as long. Hashing, upload, transfer and download do not overlap. Both nodes must be online together, and A2A holds a whole file in memory ([files.md](files.md)). |
 | Workers | MCP still tracks questions by itself, Rust has no OpenTelemetry, and an agent that has used `request` keeps its own poll. Random runs have no retries, suspensions or children. |
 | Not begun | Endorsements of a restored sender's mail, watermarks per stream, a second home hub, and backups to S3 |

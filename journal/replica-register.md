@@ -45,6 +45,8 @@ The first audit hid that, since it restarted the hub before it waited for the re
 
 ## Moves
 
+The register has since [learned to move](evacuation.md#the-register). The first decision was:
+
 A move would need a second register at the new hub, and a replica that knows which one counts after a crash at any point. It is rare, so the node refuses it while it has
 standbys. The operator removes them, moves the agents and adds them again, which is the design's "shrink the set first" done by hand.
 

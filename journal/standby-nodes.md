@@ -80,4 +80,4 @@ The random runs leave some member's disk intact and never roll back a majority o
 - A replica that is promoted with an old store can hold a signed event that was never released, as can a backup. If its successor signed another there, the recovery finds a fork. That needs two rotations that
   were signed while it was cut off, and a change of secret, hub or retirement afterwards. It was not tested.
 - Replicas with different store formats do not follow each other, so a release with a new format needs one restart without a standby.
-- Agents cannot move while their node has standbys, since the register would have to move with them.
+- Agents could not move while their node had standbys, until [the register learned to move](evacuation.md).

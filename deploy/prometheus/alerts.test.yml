@@ -337,3 +337,23 @@ tests:
             exp_annotations:
               summary: waiting is neither active nor a standby
               description: zoweave doctor says what it waits for.
+
+  - interval: 1m
+    input_series:
+      - series: zoweave_node_notice_time_left_seconds{instance="failing"}
+        values: "12000-60x20"
+      - series: zoweave_node_can_evacuate{instance="failing"}
+        values: "0x20"
+      - series: zoweave_node_notice_time_left_seconds{instance="healthy"}
+        values: "12000-60x20"
+      - series: zoweave_node_can_evacuate{instance="healthy"}
+        values: "1x20"
+    alert_rule_test:
+      - { alertname: ZoweaveNoticesExpiring, eval_time: 4m }
+      - alertname: ZoweaveNoticesExpiring
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: critical }
+            exp_annotations:
+              summary: The agents of failing will stop, since their hub renews no notices
+              description: Get the hub restored, or move them. See docs/runbooks/survive-a-lost-hub.md.

@@ -182,3 +182,12 @@ groups:
         annotations:
           summary: "Messages wait in the {{ $labels.queue }} of {{ $labels.instance }}"
           description: zoweave doctor names the hop, the peer and the age.
+
+      # The thresholds are for the default notice_ttl. A node that can evacuate does so with about 2 h left.
+      - alert: ZoweaveNoticesExpiring
+        expr: zoweave_node_notice_time_left_seconds < 12600 - 7200 * zoweave_node_can_evacuate
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "The agents of {{ $labels.instance }} will stop, since their hub renews no notices"
+          description: Get the hub restored, or move them. See docs/runbooks/survive-a-lost-hub.md.

@@ -47,7 +47,7 @@ or if an agent must log in among two or three hubs.
 A model that reviewed the documents named four more waits. The two tests are in `tests/regressions/test_documented_limits.py`, and are expected to fail.
 
 - All agents stop once their notices expire, after 5 to 6 h without their home hub (`test_failover_outlasts_the_notices`). The argument for a rotation in a failover
-  applies to a renewal too. A notice that the hub signed in advance would vouch for a key that it may have revoked since.
+  applies to a renewal too. A notice that the hub signed in advance would vouch for a key that it may have revoked since. A node with a fallback invitation and its secret now [moves them first](../evacuation.md).
 - Among five hubs, two cosigners that restart together wait for a third that is down, and the group signs nothing meanwhile (`test_restarted_cosigners_sign_while_one_of_five_hubs_is_down`).
   In history A, the two crash at time T. In B, they sign an emergency rotation with the third while the other two hubs are cut off, and are rolled back in place to T.
   The four running hubs have equal disks, and in B only the absent one has the rotation.

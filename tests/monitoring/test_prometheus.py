@@ -26,6 +26,7 @@ SCALED_THRESHOLDS = {
     "zoweave_disk_size_bytes < 0.1": "zoweave_disk_size_bytes < 1",
     "zoweave_hub_queued_envelopes > 100000": "zoweave_hub_queued_envelopes > 0",
     '{event="refused"}[5m]) > 1': '{event="refused"}[5m]) > 0',
+    "time_left_seconds < 12600": "time_left_seconds < 86400",
     "oldest_age_seconds > 300": "oldest_age_seconds > 0",
     "oldest_age_seconds > 900": "oldest_age_seconds > 0",
 }
@@ -61,7 +62,7 @@ def test_real_faults_activate_every_rule_and_fill_every_panel(
     monkeypatch.setenv("ZOWEAVE_ALERT_WEBHOOK", f"http://{reserve_address(stack)}")
     bob, bob_address = deployment.start_node(1, "bob")
     prometheus = Prometheus(deployment, [*hubs, alice, bob], scale_thresholds(RULES))
-    tested_rules = {"ZoweaveDiskLow"}
+    tested_rules = {"ZoweaveDiskLow", "ZoweaveNoticesExpiring"}
     wait_until(lambda: prometheus.list_active_rules() == tested_rules)
 
     def wait_for_rules(*names: str) -> None:

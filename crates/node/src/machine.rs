@@ -2,7 +2,7 @@
 
 use zoweave_protocol::wire::lookup::RegistrationPage;
 use zoweave_protocol::wire::{LookupFrame, SessionFrame};
-use zoweave_protocol::{AlertKind, Frame, Instant};
+use zoweave_protocol::{AlertKind, Frame, HubId, Instant};
 use zoweave_runtime::machine::{Input, Io, LinkId, Machine, RequestId};
 
 use crate::agents::{self, AgentCommands};
@@ -42,6 +42,12 @@ impl ActiveNode {
     /// Sets the term that an active replica states on its next links.
     pub fn set_term(&mut self, term: u64) {
         self.shared.config.active_term.iter_mut().for_each(|active| active.term = term);
+    }
+
+    /// Returns the hub at which the node creates its agents, while that hub serves it.
+    pub fn get_connected_default_hub(&self) -> Option<HubId> {
+        let hub = self.components.identity.keys.secrets.default_hub();
+        self.components.links.get_home_link(hub).map(|_| hub)
     }
 
     pub fn raise_alert(&mut self, io: &mut Io<Reply>, kind: AlertKind, detail: String) {

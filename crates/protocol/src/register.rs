@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::byte_array::TextFormat::Hex;
 use crate::byte_array::define_byte_array;
-use crate::{Domain, ProcessId, PublicKey, Signature, SigningKey, Verify};
+use crate::{Domain, HubId, Invitation, ProcessId, PublicKey, Signature, SigningKey, Verify};
 
 /// Three replicas, and room for their replacements.
 pub const MAX_REPLICA_COUNT: usize = 8;
@@ -40,6 +40,8 @@ pub struct Register {
     pub members: Vec<Member>,
     /// The keys of the replicas that may change the register.
     pub replicas: Vec<PublicKey>,
+    /// Set in a sealed value: the register continues in the group of this hub.
+    pub next_hub: Option<HubId>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,19 +56,26 @@ pub struct Member {
     pub id: MemberId,
 }
 
+/// From `revision` on, the register is in the group of the invitation's hub.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegisterLocation {
+    pub revision: u64,
+    pub invitation: Invitation,
+}
+
 /// A compare-and-set.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RegisterChange {
     /// `None` expects that the group has no such register.
     pub expected_revision: Option<u64>,
     pub kind: ChangeKind,
-    /// Its `active` is always the signer.
+    /// Its `active` is the signer, except in an import.
     pub register: Register,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ChangeKind {
-    /// The active replica changes `members` or `replicas`.
+    /// The active replica changes `members` or `replicas`, or seals the register.
     Update,
     /// A running member takes the next term. The hub probes the active replica.
     Takeover,
@@ -76,6 +85,8 @@ pub enum ChangeKind {
     Force,
     /// The running active replica creates the register, or replaces one that the group has rolled back.
     Rewrite,
+    /// Any listed replica copies the value with which another group's register was sealed.
+    Import,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -124,6 +135,12 @@ impl Register {
         })
     }
 
+    /// Returns the change that continues this sealed value in a group that has `stored`.
+    pub fn build_import(&self, stored: Option<&Register>) -> RegisterChange {
+        let change = self.build_change(ChangeKind::Import, |register| register.next_hub = None);
+        RegisterChange { expected_revision: stored.map(|stored| stored.revision), ..change }
+    }
+
     fn build_change(&self, kind: ChangeKind, edit: impl FnOnce(&mut Self)) -> RegisterChange {
         let mut register = Self { revision: self.revision.saturating_add(1), ..self.clone() };
         edit(&mut register);
@@ -152,15 +169,23 @@ impl RegisterChange {
         let require = |condition: bool, refusal| condition.then_some(()).ok_or(refusal);
         let new = &self.register;
         require(new.is_well_formed(), RegisterRefusal::InvalidValue)?;
-        require(new.active == signer, RegisterRefusal::NotPermitted)?;
+        let is_signer = match self.kind {
+            ChangeKind::Import => new.replicas.contains(&signer.key),
+            _ => new.active == signer,
+        };
+        require(is_signer, RegisterRefusal::NotPermitted)?;
         let stored_revision = stored.map(|stored| stored.revision);
         require(stored_revision == self.expected_revision, RegisterRefusal::Conflict)?;
         let Some(stored) = stored else {
-            let is_creation = matches!(self.kind, ChangeKind::Force | ChangeKind::Rewrite);
+            let is_creation =
+                matches!(self.kind, ChangeKind::Force | ChangeKind::Rewrite | ChangeKind::Import);
             return require(is_creation, RegisterRefusal::NotPermitted);
         };
         let member_id = stored.get_member_id(signer.key);
         let (is_permitted, is_valid) = match self.kind {
+            // It replaces what an earlier stay in this group has left.
+            ChangeKind::Import => (true, true),
+            _ if stored.next_hub.is_some() => (false, false),
             ChangeKind::Update => (stored.active == signer, new.term == stored.term),
             ChangeKind::Takeover | ChangeKind::Restart => (
                 member_id.is_some(),
@@ -190,7 +215,7 @@ impl RegisterChange {
     pub fn requires_probe_of(&self, stored: &Register, process: ReplicaProcess) -> bool {
         process != self.register.active
             && match self.kind {
-                ChangeKind::Update | ChangeKind::Rewrite => false,
+                ChangeKind::Update | ChangeKind::Rewrite | ChangeKind::Import => false,
                 ChangeKind::Takeover => process == stored.active,
                 ChangeKind::Restart | ChangeKind::Force => {
                     stored.get_member_id(process.key).is_some()
@@ -199,13 +224,14 @@ impl RegisterChange {
     }
 
     /// The change names the signer's process, so no other can repeat it, even after a group restore.
+    /// An import is the same whoever sends it.
     pub fn sign(&self, replica_key: &SigningKey) -> Signature {
         replica_key.sign(Domain::RegisterChange, self)
     }
 
     #[must_use]
-    pub fn verify(&self, signature: &Signature) -> bool {
-        self.register.active.key.verify(Domain::RegisterChange, self, signature)
+    pub fn verify(&self, replica_key: PublicKey, signature: &Signature) -> bool {
+        replica_key.verify(Domain::RegisterChange, self, signature)
     }
 }
 
@@ -281,6 +307,7 @@ mod tests {
             active: build_process(0),
             members: (0..2).map(build_member).collect(),
             replicas: (0..3).map(|index| PublicKey([index; 32])).collect(),
+            next_hub: None,
         }
     }
 
@@ -334,6 +361,27 @@ mod tests {
         ];
         for (name, signer, change, expected) in cases {
             assert_eq!(change.check(Some(&stored), build_process(signer)), expected, "{name}");
+        }
+    }
+
+    #[test]
+    fn sealed_register_accepts_only_a_later_import() {
+        let sealed = Register { next_hub: Some(HubId([9; 32])), ..build_register() };
+        let mut changes =
+            Vec::from([Takeover, Restart, Force, Rewrite].map(|kind| build_takeover(kind, 0)));
+        changes.push(sealed.build_update(|new| new.next_hub = None));
+        for change in changes {
+            assert_eq!(change.check(Some(&sealed), build_process(0)), Err(NotPermitted));
+        }
+        let [earlier, later] = [5, 8].map(|revision| Register { revision, ..sealed.clone() });
+        let cases = [
+            (None, 2, Ok(())),
+            (None, 3, Err(NotPermitted)),
+            (Some(&earlier), 1, Ok(())),
+            (Some(&later), 1, Err(InvalidValue)),
+        ];
+        for (stored, signer, expected) in cases {
+            assert_eq!(sealed.build_import(stored).check(stored, build_process(signer)), expected);
         }
     }
 

@@ -8,15 +8,17 @@ use bytes::Bytes;
 use zoweave_node::access_journal::{AccessEntry, AccessJournal, MemoryJournal};
 use zoweave_node::keyring::{JournalEntry, KeyringStorage, MemoryKeyring};
 use zoweave_node::replication::{ReplicaList, SecretStorage};
-use zoweave_protocol::{RotationSecret, codec};
+use zoweave_protocol::register::RegisterLocation;
+use zoweave_protocol::{Invitation, RotationSecret, codec};
 
-type Contents = (Vec<[u8; 32]>, Vec<JournalEntry>, Vec<AccessEntry>);
+type Contents = (Vec<[u8; 32]>, Vec<JournalEntry>, Vec<AccessEntry>, Vec<Invitation>);
 
 #[derive(Debug, Default)]
 pub(crate) struct ReplicaSecrets {
     pub keyring: Arc<MemoryKeyring>,
     pub access_journal: Arc<MemoryJournal>,
     pub list: Arc<Mutex<ReplicaList>>,
+    pub location: Mutex<Option<RegisterLocation>>,
     pub is_founder: AtomicBool,
     pub sent_contents: Mutex<Option<Contents>>,
 }
@@ -28,6 +30,7 @@ impl ReplicaSecrets {
             secrets.iter().map(|secret| *secret.expose_bytes()).collect(),
             self.keyring.load_journal().expect("the keyring is in memory"),
             self.access_journal.exchange_entries(&[]).expect("the journal is in memory"),
+            self.keyring.load_fallback_invitations().expect("the keyring is in memory"),
         )
     }
 }
@@ -41,16 +44,26 @@ impl SecretStorage for ReplicaSecrets {
     }
 
     fn apply_changes(&self, changes: &[u8]) -> io::Result<()> {
-        let (secrets, journal, entries): Contents =
+        let (secrets, journal, entries, fallback_invitations): Contents =
             codec::decode(changes).map_err(io::Error::other)?;
         let secrets = secrets.into_iter().map(RotationSecret::from_bytes).collect();
         self.keyring.replace_contents(secrets, journal);
+        self.keyring.set_fallback_invitations(fallback_invitations);
         self.access_journal.replace_entries(entries);
         Ok(())
     }
 
     fn load_replica_list(&self) -> io::Result<ReplicaList> {
         Ok(self.list.lock().expect("no holder panics").clone())
+    }
+
+    fn load_register_location(&self) -> io::Result<Option<RegisterLocation>> {
+        Ok(self.location.lock().expect("no holder panics").clone())
+    }
+
+    fn store_register_location(&self, location: &RegisterLocation) -> io::Result<()> {
+        *self.location.lock().expect("no holder panics") = Some(location.clone());
+        Ok(())
     }
 
     fn has_founder_mark(&self) -> bool {

@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use zoweave_protocol::mutation::Rule;
 use zoweave_sim::random::{
-    FIRST_DELEGATION_SEED, FIRST_DRAIN_SEED, FIRST_FILE_SEED, FIRST_QUORUM_SEED,
-    FIRST_REPLICA_SEED, FIRST_SCENARIO_SEED, Sweep, SweepReport, run_seed,
+    FIRST_DELEGATION_SEED, FIRST_DRAIN_SEED, FIRST_EVACUATION_SEED, FIRST_FILE_SEED,
+    FIRST_QUORUM_SEED, FIRST_REPLICA_SEED, FIRST_SCENARIO_SEED, Sweep, SweepReport, run_seed,
 };
 
 fn run_sweep(seeds: Range<u64>, removed_rule: Option<Rule>) -> SweepReport {
@@ -64,6 +64,11 @@ fn promises_hold_for_files() {
 #[test]
 fn nothing_fails_while_one_replica_keeps_its_disk() {
     assert_eq!(run_sweep(FIRST_REPLICA_SEED..FIRST_REPLICA_SEED + 300, None).failures, []);
+}
+
+#[test]
+fn agents_outlive_a_lost_home_hub() {
+    assert_eq!(run_sweep(FIRST_EVACUATION_SEED..FIRST_EVACUATION_SEED + 60, None).failures, []);
 }
 
 #[test]

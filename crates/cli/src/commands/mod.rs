@@ -12,6 +12,7 @@ mod demo;
 mod directory;
 mod doctor;
 mod drain;
+mod fallback;
 mod federation;
 mod file_progress;
 mod gateway;

@@ -12,11 +12,12 @@ use zoweave_node::server::{NodeDirectory, run_node};
 use zoweave_runtime::{config, files, http};
 
 use super::backup::{BackupArguments, Owner, RestoreArguments};
+use super::doctor::evacuation::compute_time_left;
 use super::recovery_progress::wait_for_node;
 use super::replica::{format_replicas, read_status};
 use super::server::RunArguments;
 use super::upgrade::run_previous_release;
-use crate::output::{Output, format_table};
+use crate::output::{Output, format_optional, format_table};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum NodeCommand {
@@ -41,6 +42,9 @@ pub enum NodeCommand {
     /// Add, list and remove standbys on other machines
     #[command(subcommand)]
     Replica(super::replica::ReplicaCommand),
+    /// Manage the invitations with which the node leaves a lost home hub by itself
+    #[command(subcommand)]
+    Fallback(super::fallback::FallbackCommand),
     /// Print the default API token, or create and revoke others
     Token(super::token::TokenArguments),
 }
@@ -77,6 +81,7 @@ impl NodeCommand {
             Self::Run(arguments) => run_server(arguments).await,
             Self::ExportSecret(arguments) => arguments.run(output).await,
             Self::Replica(command) => command.run(output).await,
+            Self::Fallback(command) => command.run(output).await,
             Self::Token(arguments) => arguments.run(output).await,
             Self::Status { directory, wait } => {
                 print_status(&NodeDirectory::load(&directory)?, wait, output).await
@@ -186,6 +191,11 @@ fn format_status(status: &NodeStatus) -> String {
         ("ready", status.ready.to_string()),
         ("disk is full", status.is_disk_full.to_string()),
         ("has rotation secret", status.has_rotation_secret.to_string()),
+        ("can leave a lost hub", status.can_evacuate.to_string()),
+        (
+            "notices expire in",
+            format_optional(compute_time_left(status).map(humantime::format_duration)),
+        ),
         ("federation version", status.federation_version.to_string()),
     ];
     let summary = summary.map(|(label, value)| [label.to_owned(), value]);

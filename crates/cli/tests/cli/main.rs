@@ -14,6 +14,7 @@ mod hostile_input;
 mod incidents;
 mod keripy;
 mod local_api;
+mod lost_hubs;
 mod manual_setup;
 mod markdown_links;
 mod replicas;

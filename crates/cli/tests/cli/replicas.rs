@@ -314,7 +314,7 @@ async fn node_without_its_last_standby_starts_without_a_hub_and_can_get_another(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn agent_at_another_hub_is_taken_over_but_cannot_move() {
+async fn agent_at_another_hub_is_taken_over_and_moves_back() {
     let mut node = ReplicatedNode::start(0).await;
     for hub in ["hub-0", "hub-2"] {
         save_command_output(
@@ -325,14 +325,14 @@ async fn agent_at_another_hub_is_taken_over_but_cannot_move() {
     }
     node.run_command("agent move alice --invitation-file hub-2.txt --node node-0");
     node.add_standby().await;
-    let movement = "agent move alice --invitation-file hub-0.txt --node node-0";
-    node.assert_command_fails(movement, "remove the standbys");
     deliver_text(&node.bob, &node.alice, "before").await;
 
     node.get_replica(0).process.pause().unwrap();
 
     node.wait_for_active_replica(&[1]).await;
     deliver_text(&node.bob, &node.alice, "after").await;
+    node.run_command("agent move alice --invitation-file hub-0.txt --node standby-1");
+    deliver_text(&node.bob, &node.alice, "moved").await;
     assert_eq!(list_node_alerts(&node.standbys[0].client).await, [AlertKind::Takeover]);
 }
 

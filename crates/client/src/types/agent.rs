@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Address, AgentId, Name, ProcessId, Tip};
+use super::{Address, AgentId, Name, ProcessId, Timestamp, Tip};
 
 /// Supplies the rotation secrets for one call, to a node that does not store them.
 pub const ROTATION_SECRET_HEADER: &str = "zoweave-rotation-secret";
@@ -39,6 +39,12 @@ pub struct NodeStatus {
     /// Why the stored secret or its journal is unusable for some agents. No agent is created meanwhile.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rotation_secret_error: Option<String>,
+    /// When recipients stop accepting the oldest notice of an attached agent, unless its hub renews it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub notices_expire_at: Option<Timestamp>,
+    /// The node has its rotation secret and a fallback invitation, so it leaves a lost home hub by itself.
+    #[serde(default)]
+    pub can_evacuate: bool,
     pub federation_version: u64,
     pub agent_counts: BTreeMap<AgentState, u64>,
     /// Agents with a rotation, move or retirement that their group has yet to acknowledge.

@@ -180,10 +180,12 @@ impl Registers {
     /// Detaches the agents of earlier terms, so that the next term's logins find no clone. If a view change
     /// loses the term that this hub has read, that has cost the active replica only its links.
     ///
-    /// A group without the register has some of the node's agents, or was restored. It relies on the proofs.
+    /// A group without the register, or with a sealed one, has some of the node's agents, or was restored. It relies on the proofs.
     fn close_deposed_links(&self, context: &mut Context, views: &Views, key: RegisterKey) {
         let claimed_terms = self.list_links(key).filter_map(|(_, replica)| replica.term);
-        let stored_term = read_register(context, views, key).map(|register| register.term);
+        let stored = read_register(context, views, key);
+        let stored_term =
+            stored.filter(|stored| stored.next_hub.is_none()).map(|stored| stored.term);
         let Some(current_term) = stored_term.or(claimed_terms.max()) else { return };
         for (link, replica) in self.list_links(key) {
             if let Some(term) = replica.term.filter(|term| *term < current_term) {

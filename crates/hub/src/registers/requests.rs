@@ -40,8 +40,9 @@ impl Registers {
         if number <= replica.last_request_number {
             return;
         }
-        if change.as_deref().is_some_and(|(change, signature)| !change.verify(signature)) {
-            let cause = "it is not signed by the replica that it makes active";
+        let key = replica.process.key;
+        if change.as_deref().is_some_and(|(change, signature)| !change.verify(key, signature)) {
+            let cause = "it is not signed by the replica that sends it";
             return context
                 .reject_link(link, LinkError::from_invalid_value("register change", cause));
         }

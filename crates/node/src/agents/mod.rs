@@ -4,6 +4,8 @@
 mod creation;
 mod delegations;
 mod discovery;
+mod evacuation;
+mod hub_loss;
 mod moves;
 mod requests;
 mod rotations;
@@ -19,6 +21,7 @@ use zoweave_runtime::RequestId;
 
 use self::creation::Creations;
 use self::discovery::Discovery;
+use self::evacuation::Evacuations;
 use self::moves::PendingMove;
 use self::requests::Requests;
 use self::rotations::RotationCommand;
@@ -46,6 +49,7 @@ pub(crate) struct AgentCommands {
     has_access_list: bool,
     creations: Creations,
     pending_moves: Vec<PendingMove>,
+    evacuations: Evacuations,
     /// The commands that wait for the keyring to store their new secret or invitation.
     unrecorded_commands: HashMap<RequestId, RotationCommand>,
     selections: HashMap<RequestId, Selection>,
@@ -202,6 +206,7 @@ impl AgentCommands {
     }
 
     pub fn handle_event(&mut self, services: &mut Services, event: &Event) {
+        self.evacuations.handle_event(services, event);
         match *event {
             Event::StopRequested => self.begin_stop(services),
             Event::AccessListMerged => self.has_access_list = true,
@@ -268,6 +273,7 @@ impl AgentCommands {
 
     pub fn flush(&mut self, services: &mut Services) {
         self.continue_stop(services);
+        self.evacuations.flush(services, &mut self.discovery);
         self.discovery.flush(services);
         let default_hub = services.identity.keys.secrets.default_hub();
         // A creation at a removed hub fails with its own error.
@@ -285,6 +291,7 @@ impl AgentCommands {
             self.creations.next_deadline(),
             self.requests.next_timeout(),
             self.stop_deadline,
+            Some(self.evacuations.next_timeout()),
             self.selections.values().filter_map(Selection::get_timeout).min(),
             self.discovery.next_timeout(),
             self.status_requests.next_timeout(),

@@ -90,6 +90,7 @@ impl AgentCommands {
                 services.reply(request, ApiError::new(ErrorCode::Unavailable, message));
                 continue;
             }
+            self.evacuations.cancel_evacuation(services.context, hub);
             let PendingMove { moves, invitation, wait, .. } = pending;
             let mut entries = services.identity.keys.secrets.build_invitation_entries(invitation);
             entries.extend(moves.all.then_some(JournalEntry::DefaultHub(hub)));

@@ -7,7 +7,7 @@ use std::time::Duration;
 use zoweave_client::types::{
     Address, AgentId, AgentInfo, AgentState, ApiError, ListQuery, Name, NodeStatus, Page,
 };
-use zoweave_protocol::Instant;
+use zoweave_protocol::{Instant, Timestamp};
 use zoweave_runtime::RequestId;
 use zoweave_runtime::machine::DISK_STALL_THRESHOLD;
 use zoweave_runtime::scheduling::{Coalescer, Cost, Job, Spacing};
@@ -48,6 +48,7 @@ struct AgentScan {
     rotating_agent_count: usize,
     agent_reason: Option<String>,
     has_running_login: bool,
+    oldest_notice_time: Option<Timestamp>,
 }
 
 impl AgentScan {
@@ -64,6 +65,8 @@ impl AgentScan {
             *self.agent_counts.entry(state).or_default() += 1;
             self.rotating_agent_count +=
                 usize::from(agent.controller.is_rotating() || agent.controller.lacks_secret);
+            let notice_time = agent.get_attached().map(|attached| attached.notice.issued_at());
+            self.oldest_notice_time = self.oldest_notice_time.into_iter().chain(notice_time).min();
             if self.agent_reason.is_none() {
                 self.agent_reason = agent.explain_wait(services.links);
             }
@@ -126,7 +129,12 @@ impl Services<'_, '_> {
         was_ready: bool,
     ) -> NodeStatus {
         let AgentScan {
-            agent_counts, rotating_agent_count, agent_reason, has_running_login, ..
+            agent_counts,
+            rotating_agent_count,
+            agent_reason,
+            has_running_login,
+            oldest_notice_time,
+            ..
         } = scan;
         let has_state = |state| agent_counts.contains_key(&state);
         let access_reason = explain_access_wait(self.context);
@@ -155,6 +163,10 @@ impl Services<'_, '_> {
             (false, _) => (stall_reason.or(access_reason).or(agent_reason))
                 .or_else(|| self.explain_hub_wait(discovery)),
         };
+        let secrets = &mut self.identity.keys.secrets;
+        let has_rotation_secret = !secrets.is_empty();
+        let fallbacks = secrets.list_fallback_invitations(self.context.federation, default_hub);
+        let max_notice_age = self.context.config.settings.max_notice_age();
         NodeStatus {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             capabilities: self.context.config.capabilities.list_numbers(),
@@ -172,7 +184,9 @@ impl Services<'_, '_> {
             ready,
             is_settled,
             is_disk_full: self.context.io.store.is_disk_full(),
-            has_rotation_secret: !self.identity.keys.secrets.is_empty(),
+            has_rotation_secret,
+            notices_expire_at: oldest_notice_time.map(|time| time + max_notice_age),
+            can_evacuate: has_rotation_secret && fallbacks.is_ok_and(|list| !list.is_empty()),
             rotation_secret_error: (self.identity.keys.diagnose_secrets(None))
                 .or_else(|| self.identity.keys.diagnose_missing_secret()),
             federation_version: self.context.federation.version().into(),

@@ -28,7 +28,7 @@ use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::send_identity::SendIdentity;
 use zoweave_protocol::session_log::{LoggedClaim, SessionEntry};
 use zoweave_protocol::wire::session::Confirmation;
-use zoweave_protocol::{AgentId, DecryptionKey, Instant, KeyEvent, StateVersion, Timestamp};
+use zoweave_protocol::{AgentId, DecryptionKey, HubId, Instant, KeyEvent, StateVersion, Timestamp};
 use zoweave_runtime::scheduling::Job;
 use zoweave_runtime::{LinkId, Store, Timers};
 
@@ -302,6 +302,11 @@ impl Identity {
             }
             _ => self.schedule_rotation(id, request, now),
         }
+    }
+
+    /// Whether the federation still has a member of the last group of `home`.
+    pub(crate) fn has_group_members(&mut self, context: &Context, home: HubId) -> bool {
+        self.cosigners.load_group(context, home).is_some()
     }
 
     pub(crate) fn cancel_move_preparation(&mut self, id: AgentId) {

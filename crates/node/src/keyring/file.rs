@@ -7,7 +7,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 
 use zeroize::Zeroizing;
-use zoweave_protocol::{AgentId, OwnerTag, RotationSecret};
+use zoweave_protocol::{AgentId, Invitation, OwnerTag, RotationSecret};
 use zoweave_runtime::files;
 
 use super::{Change, JournalEntry, KeyringError, KeyringStorage};
@@ -20,6 +20,8 @@ pub const JOURNAL_FILE_NAME: &str = "rotation.journal";
 pub const REVOCATION_FILE_NAME: &str = "revocation.journal";
 /// The owner tags of the secrets that were taken off the host, in JSON.
 pub const EXPORTED_TAGS_FILE_NAME: &str = "rotation.tags";
+/// One invitation per line, in the order in which the node tries them.
+pub const FALLBACK_FILE_NAME: &str = "fallback-invitations";
 
 #[derive(Debug)]
 pub struct FileKeyring {
@@ -28,9 +30,7 @@ pub struct FileKeyring {
 
 /// Parses the text of a secret file. Blank lines and lines that start with `#` are ignored.
 pub fn parse_secrets(text: &str) -> Result<Vec<RotationSecret>, KeyringError> {
-    let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines().map(str::trim));
-    lines
-        .filter(|(_, line)| !line.is_empty() && !line.starts_with('#'))
+    list_content_lines(text)
         .map(|(line_number, line)| {
             let mut bytes = Zeroizing::new([0; 32]);
             hex::decode_to_slice(line, bytes.as_mut_slice())
@@ -38,6 +38,12 @@ pub fn parse_secrets(text: &str) -> Result<Vec<RotationSecret>, KeyringError> {
             Ok(RotationSecret::from_bytes(*bytes))
         })
         .collect()
+}
+
+/// Lists the lines that are neither blank nor comments, with their numbers.
+fn list_content_lines(text: &str) -> impl Iterator<Item = (usize, &str)> {
+    let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines().map(str::trim));
+    lines.filter(|(_, line)| !line.is_empty() && !line.starts_with('#'))
 }
 
 /// Returns the text of a secret file.
@@ -68,6 +74,17 @@ impl FileKeyring {
         std::fs::remove_file(&path)
             .and_then(|()| files::sync_parent_directory(&path))
             .map_err(convert_error)
+    }
+
+    pub fn store_fallback_invitations(
+        &self,
+        invitations: &[Invitation],
+    ) -> Result<(), KeyringError> {
+        let path = self.directory.join(FALLBACK_FILE_NAME);
+        let text = Vec::from_iter(invitations.iter().map(Invitation::to_string)).join("\n");
+        let write_file =
+            if path.exists() { files::replace_secret_file } else { files::create_secret_file };
+        write_file(&path, &text).map_err(|error| KeyringError::Io { path, error })
     }
 
     /// Returns the tags of the stored secrets, the removed ones, and those that the journal names.
@@ -202,6 +219,14 @@ impl KeyringStorage for FileKeyring {
         // No key may derive from a secret that is readable but perhaps not durable.
         let result = replace(&text).inspect_err(|_| drop(replace(&existing)));
         result.map_err(|error| KeyringError::Io { path, error })
+    }
+
+    fn load_fallback_invitations(&self) -> Result<Vec<Invitation>, KeyringError> {
+        let parse_line = |(line_number, line): (usize, &str)| {
+            let path = self.directory.join(FALLBACK_FILE_NAME);
+            line.parse().map_err(|_| KeyringError::MalformedInvitation { path, line_number })
+        };
+        list_content_lines(&self.read_file(FALLBACK_FILE_NAME)?).map(parse_line).collect()
     }
 
     fn load_exported_tags(&self) -> Result<Vec<OwnerTag>, KeyringError> {

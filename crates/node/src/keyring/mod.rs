@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use zoweave_protocol::delegation::Revocation;
 use zoweave_protocol::{AgentId, HubId, Invitation, OwnerTag, RotationSecret};
 
-pub(crate) use self::file::{EXPORTED_TAGS_FILE_NAME, REVOCATION_FILE_NAME};
+pub(crate) use self::file::{EXPORTED_TAGS_FILE_NAME, FALLBACK_FILE_NAME, REVOCATION_FILE_NAME};
 pub use self::file::{
     FileKeyring, JOURNAL_FILE_NAME, SECRET_FILE_NAME, format_secrets, parse_secrets,
 };
@@ -32,6 +32,11 @@ pub trait KeyringStorage: std::fmt::Debug + Send + Sync {
     /// Replaces the result of [`Self::load_exported_tags`].
     fn store_exported_tags(&self, _tags: &[OwnerTag]) -> Result<(), KeyringError> {
         Ok(())
+    }
+
+    /// Returns the invitations with which the node leaves a lost home hub, in the operator's order.
+    fn load_fallback_invitations(&self) -> Result<Vec<Invitation>, KeyringError> {
+        Ok(Vec::new())
     }
 
     /// The revocations keep their order, and so do the other entries.
@@ -128,6 +133,8 @@ pub enum KeyringError {
     EmptySecretFile { path: std::path::PathBuf },
     #[error("line {line_number} of {} is not a journal entry", path.display())]
     MalformedJournal { path: std::path::PathBuf, line_number: usize },
+    #[error("line {line_number} of {} is not an invitation", path.display())]
+    MalformedInvitation { path: std::path::PathBuf, line_number: usize },
 }
 
 /// A keyring without files, for tests and simulation.
@@ -138,12 +145,13 @@ pub struct MemoryKeyring(Mutex<MemoryContents>);
 struct MemoryContents {
     secrets: Vec<RotationSecret>,
     journal: Vec<JournalEntry>,
+    fallback_invitations: Vec<Invitation>,
 }
 
 impl MemoryKeyring {
     pub fn new(secrets: impl IntoIterator<Item = RotationSecret>) -> Self {
         let secrets = secrets.into_iter().collect();
-        Self(Mutex::new(MemoryContents { secrets, journal: Vec::new() }))
+        Self(Mutex::new(MemoryContents { secrets, ..MemoryContents::default() }))
     }
 
     /// Removes and returns the secrets, as an operator does who takes them off the host.
@@ -151,9 +159,14 @@ impl MemoryKeyring {
         std::mem::take(&mut self.lock_contents().secrets)
     }
 
-    /// Replaces everything, as a standby does with the active replica's files.
+    pub fn set_fallback_invitations(&self, invitations: Vec<Invitation>) {
+        self.lock_contents().fallback_invitations = invitations;
+    }
+
+    /// Replaces the secrets and the journal, as a standby does with the active replica's files.
     pub fn replace_contents(&self, secrets: Vec<RotationSecret>, journal: Vec<JournalEntry>) {
-        *self.lock_contents() = MemoryContents { secrets, journal };
+        let mut contents = self.lock_contents();
+        (contents.secrets, contents.journal) = (secrets, journal);
     }
 
     fn lock_contents(&self) -> MutexGuard<'_, MemoryContents> {
@@ -176,6 +189,10 @@ impl KeyringStorage for MemoryKeyring {
     fn append_secret(&self, secret: &RotationSecret) -> Result<(), KeyringError> {
         self.lock_contents().secrets.push(secret.clone());
         Ok(())
+    }
+
+    fn load_fallback_invitations(&self) -> Result<Vec<Invitation>, KeyringError> {
+        Ok(self.lock_contents().fallback_invitations.clone())
     }
 
     fn load_journal(&self) -> Result<Vec<JournalEntry>, KeyringError> {

@@ -193,6 +193,15 @@ impl Links {
         self.groups[slot.group_index].list_agents(slot.index)
     }
 
+    /// Lists the home hubs for which the node has an invitation.
+    pub(crate) fn list_groups(&self) -> impl Iterator<Item = HubId> {
+        self.groups.keys().copied()
+    }
+
+    pub(crate) fn list_group_agents(&self, home: HubId) -> impl Iterator<Item = AgentId> {
+        self.groups.get(&home).into_iter().flat_map(|group| group.list_agents(0))
+    }
+
     /// Lists the tickets that permit a tunnel to `hub`.
     pub(crate) fn list_transit_tickets(&self, context: &Context, hub: HubId) -> Vec<Ticket> {
         let has_hub =

@@ -106,6 +106,22 @@ impl RegisterClient {
         ReplicaProcess { key, process_id: self.process_key.compute_process_id() }
     }
 
+    /// Its hub's group gets the requests.
+    pub fn invitation(&self) -> &Invitation {
+        &self.config.invitation
+    }
+
+    pub fn federation(&self) -> &Federation {
+        &self.config.federation
+    }
+
+    /// Continues in another group, as the same process. It abandons the unanswered request.
+    pub fn set_invitation<R>(&mut self, io: &mut Io<R>, invitation: Invitation) {
+        self.members.drain(..).for_each(|(_, member)| member.close_links(io));
+        self.tickets.clear();
+        (self.config.invitation, self.request, self.needs_read) = (invitation, None, true);
+    }
+
     /// Why a hub last refused a link, unless a request was answered since.
     pub fn last_error(&self) -> Option<&str> {
         self.last_error.as_deref()

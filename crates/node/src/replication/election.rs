@@ -108,6 +108,7 @@ pub(super) fn build_replacement(
         active: process,
         members: vec![Member { key: process.key, id: member_id }],
         replicas: list.list_keys(),
+        next_hub: None,
     };
     RegisterChange { expected_revision: stored.map(|register| register.revision), kind, register }
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use zoweave_protocol::register::RegisterLocation;
 use zoweave_protocol::wire::replica::PeerStatus;
 use zoweave_protocol::wire::{EarlyFrame, ReplicaFrame};
 use zoweave_protocol::{Frame, Instant, PublicKey, Ticket};
@@ -27,6 +28,7 @@ pub(super) struct Peer {
     outbound: Option<(LinkId, bool)>,
     sent_status: Option<PeerStatus>,
     sent_tickets: Vec<Ticket>,
+    sent_location: Option<RegisterLocation>,
     dial_time: Instant,
     backoff: Backoff,
     /// Why the last dial failed or its link closed, unless a later one is open.
@@ -85,7 +87,12 @@ impl Peers {
                 let (&key, peer) = self.peers.iter_mut().find(|(_, peer)| has_link(peer))?;
                 match (frame, peer.inbound == Some(link)) {
                     (ReplicaFrame::Status(status), true) => peer.status = Some(status),
-                    (frame @ (ReplicaFrame::RecordPart(_) | ReplicaFrame::Tickets(_)), true)
+                    (
+                        frame @ (ReplicaFrame::RecordPart(_)
+                        | ReplicaFrame::Tickets(_)
+                        | ReplicaFrame::Location(_)),
+                        true,
+                    )
                     | (
                         frame @ (ReplicaFrame::Join { .. } | ReplicaFrame::Acknowledge { .. }),
                         false,
@@ -106,11 +113,12 @@ impl Peers {
         self.forget_link(io, link, reason.to_owned());
     }
 
-    /// Dials the peers, and sends each `tickets` and the result of `build_status` if they have changed.
+    /// Dials the peers, and sends each `tickets`, `location` and the result of `build_status` if they have changed.
     pub fn flush(
         &mut self,
         io: &mut Io<Reply>,
         tickets: &[Ticket],
+        location: Option<&RegisterLocation>,
         build_status: impl Fn(PublicKey) -> PeerStatus,
     ) {
         for (&key, peer) in &mut self.peers {
@@ -120,6 +128,17 @@ impl Peers {
                     peer.outbound = peer.address.as_ref().map(dial);
                 }
                 Some((link, true)) => {
+                    if let Some(location) =
+                        location.filter(|_| peer.sent_location.as_ref() != location)
+                    {
+                        // The peer discards the tickets of another group than the one that it uses.
+                        (peer.sent_location, peer.sent_tickets) =
+                            (Some(location.clone()), Vec::new());
+                        io.send_early(
+                            link,
+                            EarlyFrame::new(ReplicaFrame::Location(location.clone())),
+                        );
+                    }
                     if peer.sent_tickets != tickets {
                         peer.sent_tickets = tickets.to_vec();
                         io.send_early(
@@ -150,6 +169,7 @@ impl Peers {
                 let delay = peer.backoff.record_failure_with_jitter(REDIAL_DELAYS, &mut io.rng);
                 (peer.dial_time, peer.sent_status) = (io.now.monotonic + delay, None);
                 (peer.dial_error, peer.sent_tickets) = (Some(reason.clone()), Vec::new());
+                peer.sent_location = None;
             }
         }
     }

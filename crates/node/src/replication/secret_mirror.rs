@@ -7,7 +7,8 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
-use zoweave_protocol::{Digest, OwnerTag, RotationSecret};
+use zoweave_protocol::register::RegisterLocation;
+use zoweave_protocol::{Digest, Invitation, OwnerTag, RotationSecret};
 
 use super::ReplicaList;
 use crate::NodeConfig;
@@ -24,6 +25,11 @@ pub trait SecretStorage: std::fmt::Debug + Send + Sync {
     fn apply_changes(&self, changes: &[u8]) -> io::Result<()>;
 
     fn load_replica_list(&self) -> io::Result<ReplicaList>;
+
+    /// Each replica has its own. Without one, the register is at the node's default hub.
+    fn load_register_location(&self) -> io::Result<Option<RegisterLocation>>;
+
+    fn store_register_location(&self, location: &RegisterLocation) -> io::Result<()>;
 
     /// Whether this is the node to which the first standby was added, and it has yet to take a term.
     fn has_founder_mark(&self) -> bool;
@@ -111,6 +117,10 @@ impl KeyringStorage for Mirrored<dyn KeyringStorage> {
 
     fn store_exported_tags(&self, tags: &[OwnerTag]) -> Result<(), KeyringError> {
         self.inner.store_exported_tags(tags).and_then(|()| self.finish_write())
+    }
+
+    fn load_fallback_invitations(&self) -> Result<Vec<Invitation>, KeyringError> {
+        self.inner.load_fallback_invitations()
     }
 
     fn load_journal(&self) -> Result<Vec<JournalEntry>, KeyringError> {

@@ -2,6 +2,7 @@
 
 use axum::http::StatusCode;
 use zoweave_client::types::{NodeStatus, ReplicaRole, ReplicationStatus};
+use zoweave_protocol::Timestamp;
 use zoweave_runtime::config::CommonConfig;
 use zoweave_runtime::monitoring::Metrics;
 use zoweave_runtime::{Handle, RequestError};
@@ -26,7 +27,7 @@ pub(super) async fn collect_metrics(
             Reply::Replication(replication),
         )) => {
             let mut metrics = Metrics::new(&config, &statistics.driver, &statistics.alerts);
-            add_status_metrics(&mut metrics, status);
+            add_status_metrics(&mut metrics, status, statistics.time);
             add_age_metrics(&mut metrics, &statistics);
             add_message_metrics(&mut metrics, *statistics);
             add_replica_metrics(&mut metrics, &replication);
@@ -43,13 +44,26 @@ pub(super) async fn collect_metrics(
     }
 }
 
-fn add_status_metrics(metrics: &mut Metrics, status: NodeStatus) {
+fn add_status_metrics(metrics: &mut Metrics, status: NodeStatus, now: Timestamp) {
     metrics.add_gauge("ready", "1 if /readyz succeeds", status.ready);
     metrics.add_gauge("federation_version", "The version in force", status.federation_version);
     metrics.add_gauge("node_hub_connected", "1 if the hub link is open", status.hub_connected);
     let is_failed_over = status.acting_primary.is_some();
     metrics.add_gauge("node_failed_over", "1 if another hub serves the node", is_failed_over);
     metrics.add_gauge("tunneled_hubs", "Hubs reached by a tunnel", status.transit_hub.is_some());
+    if let Some(time) = status.notices_expire_at {
+        let help = "Time until the first agent's notice expires";
+        metrics.add_gauge(
+            "node_notice_time_left_seconds",
+            help,
+            time.duration_since(now).as_secs(),
+        );
+    }
+    metrics.add_gauge(
+        "node_can_evacuate",
+        "1 if it can leave a lost home hub",
+        status.can_evacuate,
+    );
     metrics.add_gauges("node_agents", "Agents, by state", "state", status.agent_counts);
     metrics.add_gauge(
         "node_rotating_agents",

@@ -17,11 +17,12 @@ use super::NodeDirectory;
 use super::directory::INVITATION_FILE;
 use super::secret_files::{SecretFiles, write_secret_file};
 use crate::api::DEFAULT_TOKEN_FILE;
-use crate::replication::{ListedReplica, ReplicaConfig, ReplicaList, ReplicaState};
+use crate::replication::{ListedReplica, ReplicaConfig, ReplicaList, ReplicaState, SecretStorage};
 
 /// A node has replicas exactly if this file exists.
 pub(super) const REPLICA_LIST_FILE: &str = "replicas.json";
 pub(super) const FOUNDER_FILE: &str = "replica.founder";
+pub(super) const LOCATION_FILE: &str = "register.json";
 const REPLICA_KEY_FILE: &str = "replica.key";
 const REGISTER_KEY_FILE: &str = "register.key";
 /// The name of the node to which the first standby is added.
@@ -105,6 +106,9 @@ impl NodeDirectory {
             let text = Zeroizing::new(files::read_text(&secrets.join(name))?);
             write_secret_file(&new_secrets.join(name), &text)?;
         }
+        if let Some(location) = SecretFiles::new(secrets).load_register_location()? {
+            SecretFiles::new(&new_secrets).store_register_location(&location)?;
+        }
         let config = self.load_node_config()?;
         write_secret_file(
             &new_secrets.join(INVITATION_FILE),
@@ -185,8 +189,15 @@ impl NodeDirectory {
         })
     }
 
-    /// Keeps the keys of an earlier set of replicas, so that the hub reuses its register.
+    /// Starts a new register. That of an earlier set of replicas may be in any group that the node has used.
     fn build_first_list(&self, ReplicaAddress(address): ReplicaAddress) -> io::Result<ReplicaList> {
+        for path in
+            [REGISTER_KEY_FILE, LOCATION_FILE].map(|name| self.common.secrets_directory.join(name))
+        {
+            if path.try_exists()? {
+                fs::remove_file(&path).map_err(files::add_context("remove", &path))?;
+            }
+        }
         for name in [REGISTER_KEY_FILE, REPLICA_KEY_FILE] {
             files::adopt_or_create_seed_file(&self.common.secrets_directory.join(name))?;
         }

@@ -14,24 +14,26 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use zoweave_protocol::register::RegisterLocation;
 use zoweave_protocol::{Digest, Name, Timestamp, codec};
 use zoweave_runtime::files;
 
 use super::directory::INVITATION_FILE;
-use super::replica_files::{FOUNDER_FILE, REPLICA_LIST_FILE, load_replica_list};
+use super::replica_files::{FOUNDER_FILE, LOCATION_FILE, REPLICA_LIST_FILE, load_replica_list};
 use crate::access_journal;
 use crate::api::{DEFAULT_TOKEN_FILE, FileVersion, NAMED_TOKEN_DIRECTORY, read_file_version};
 use crate::keyring::{
-    EXPORTED_TAGS_FILE_NAME, FileKeyring, JOURNAL_FILE_NAME, KeyringStorage, REVOCATION_FILE_NAME,
-    SECRET_FILE_NAME, parse_secrets,
+    EXPORTED_TAGS_FILE_NAME, FALLBACK_FILE_NAME, FileKeyring, JOURNAL_FILE_NAME, KeyringStorage,
+    REVOCATION_FILE_NAME, SECRET_FILE_NAME, parse_secrets,
 };
 use crate::replication::{ReplicaList, SecretStorage};
 
 /// In the order of their installation: a secret's tag precedes its removal.
-const WHOLE_FILES: [&str; 5] = [
+const WHOLE_FILES: [&str; 6] = [
     EXPORTED_TAGS_FILE_NAME,
     SECRET_FILE_NAME,
     INVITATION_FILE,
+    FALLBACK_FILE_NAME,
     REPLICA_LIST_FILE,
     DEFAULT_TOKEN_FILE,
 ];
@@ -204,6 +206,15 @@ impl SecretStorage for SecretFiles {
 
     fn load_replica_list(&self) -> io::Result<ReplicaList> {
         load_replica_list(&self.directory)
+    }
+
+    fn load_register_location(&self) -> io::Result<Option<RegisterLocation>> {
+        let text = self.read_file(LOCATION_FILE)?;
+        Ok(text.as_deref().map(serde_json::from_str).transpose()?)
+    }
+
+    fn store_register_location(&self, location: &RegisterLocation) -> io::Result<()> {
+        write_secret_file(&self.directory.join(LOCATION_FILE), &serde_json::to_string(location)?)
     }
 
     fn has_founder_mark(&self) -> bool {

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::register::MemberId;
+use crate::register::{MemberId, RegisterLocation};
 use crate::{Ticket, codec};
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -24,6 +24,8 @@ pub enum ReplicaFrame {
     },
     /// Sent like `Status`. A replica with an empty store needs them while the home hub is away.
     Tickets(Vec<Ticket>),
+    /// Sent like `Status`. A replica that was away needs it once the register's former group is gone.
+    Location(RegisterLocation),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -26,7 +26,7 @@ impl Driver {
 
     pub(super) fn has_drains(&self) -> bool {
         (FIRST_DRAIN_SEED..FIRST_FILE_SEED).contains(&self.profile.options.seed)
-            && !self.has_replicas()
+            && self.profile.scenario.is_none()
             && self.simulation.hub_count() >= MIN_HUB_COUNT
     }
 

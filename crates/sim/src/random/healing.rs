@@ -43,6 +43,15 @@ impl Driver {
         // Backoff intervals grow with the length of an outage.
         let timeout = PROGRESS_TIMEOUT + self.simulation.now().duration_since(Default::default());
 
+        if let Some((hub, _)) = self.lost_hub {
+            self.simulation.run_for(self.simulation.settings().notice_ttl);
+            self.require_progress(timeout)?;
+            self.return_lost_hub(hub);
+        }
+        self.require_progress(timeout)
+    }
+
+    fn require_progress(&mut self, timeout: Duration) -> Result<(), (Property, String)> {
         if self.has_replicas() {
             // A delayed frame or sync can still cause a takeover, which would interrupt the calls below.
             self.simulation.run_for(LINK_TIMEOUT);

@@ -9,6 +9,7 @@ mod access_rules;
 mod delegations;
 mod dishonest_home;
 mod drains;
+mod evacuations;
 mod faults;
 mod federation;
 mod forgery;
@@ -32,7 +33,7 @@ use zoweave_client::types::AccessRule;
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::wire::LookupFrame;
 use zoweave_protocol::wire::lookup::{Query, QueryMode};
-use zoweave_protocol::{AgentId, Federation, HubId, KeyEvent, TaskId};
+use zoweave_protocol::{AgentId, Federation, HubId, Instant, KeyEvent, TaskId};
 use zoweave_runtime::LinkId;
 
 use self::access_rules::RuleChanges;
@@ -42,8 +43,8 @@ use self::frame_loss::FrameLoss;
 use self::profile::{Action, Profile, Trigger, Wait};
 use self::scenarios::Scenario;
 pub use self::scenarios::{
-    FIRST_DELEGATION_SEED, FIRST_DRAIN_SEED, FIRST_FILE_SEED, FIRST_QUORUM_SEED,
-    FIRST_REPLICA_SEED, FIRST_SCENARIO_SEED,
+    FIRST_DELEGATION_SEED, FIRST_DRAIN_SEED, FIRST_EVACUATION_SEED, FIRST_FILE_SEED,
+    FIRST_QUORUM_SEED, FIRST_REPLICA_SEED, FIRST_SCENARIO_SEED,
 };
 pub use self::sweep::{Sweep, SweepReport};
 use crate::checker::{Model, Property, Violation, check_records};
@@ -109,6 +110,8 @@ struct Driver {
     retiring_agents: Vec<AgentId>,
     /// The hubs to which an agent was ever told to move.
     move_targets: Vec<usize>,
+    /// The hub that stays down until its agents work elsewhere, and since when.
+    lost_hub: Option<(usize, Instant)>,
     /// The published versions from 2 on.
     federations: Vec<Federation>,
     forks: Vec<Vec<KeyEvent>>,
@@ -134,7 +137,7 @@ impl Driver {
         rng.set_stream(1);
         let profile = Profile::draw(&mut rng, seed);
         let mut simulation = Simulation::new(profile.options.clone());
-        if profile.scenario == Some(Scenario::Replicas) {
+        if profile.scenario.is_some_and(Scenario::has_replicas) {
             replica_faults::add_standbys(&mut simulation, seed);
         }
         for host in simulation.hosts().filter(|_| seed.is_multiple_of(REAL_STORE_SEED_INTERVAL)) {
@@ -173,6 +176,7 @@ impl Driver {
             rule_changes: RuleChanges::new(seed),
             retiring_agents: Vec::new(),
             move_targets: Vec::new(),
+            lost_hub: None,
             federations: Vec::new(),
             forks: Vec::new(),
             dishonest_home: None,
@@ -231,6 +235,7 @@ impl Driver {
             config.agents_per_link = self.profile.agents_per_link;
             config.inbox_capacity = self.profile.inbox_capacity;
         }
+        self.add_fallback_invitations();
         self.simulation.start_stopped_hosts();
         self.simulation.wait_for_replicas();
         self.drain_first_hub();

@@ -28,7 +28,7 @@ pub(super) fn add_standbys(simulation: &mut Simulation, seed: u64) {
 
 impl Driver {
     pub(super) fn has_replicas(&self) -> bool {
-        self.profile.scenario == Some(Scenario::Replicas)
+        self.profile.scenario.is_some_and(Scenario::has_replicas)
     }
 
     pub(super) fn stop_replica(&mut self) {

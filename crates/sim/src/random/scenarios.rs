@@ -28,6 +28,8 @@ pub const FIRST_FILE_SEED: u64 = 9 * FIRST_SCENARIO_SEED;
 pub const FIRST_DELEGATION_SEED: u64 = 7 * FIRST_SCENARIO_SEED;
 /// The seeds from this one on take [`Scenario::Replicas`].
 pub const FIRST_REPLICA_SEED: u64 = 8 * FIRST_SCENARIO_SEED;
+/// The seeds from this one on take [`Scenario::Evacuation`], every other one with standbys.
+pub const FIRST_EVACUATION_SEED: u64 = FIRST_REPLICA_SEED + FIRST_SCENARIO_SEED / 2;
 
 const SHORT_TTL: Duration = Duration::from_secs(60);
 const LONG_WAIT: Duration = Duration::from_secs(200);
@@ -59,6 +61,10 @@ pub(super) enum Scenario {
     Replicas,
     /// Chains that expire and are revoked while any host is restored.
     Delegations,
+    /// A home hub is lost, and the nodes have fallback invitations.
+    Evacuation {
+        has_replicas: bool,
+    },
 }
 
 macro_rules! list_actions {
@@ -82,6 +88,8 @@ impl Scenario {
     pub fn from_seed(seed: u64) -> Option<Self> {
         if let Some(number) = seed.checked_sub(FIRST_FILE_SEED) {
             return Self::from_seed(FIRST_SCENARIO_SEED + number / 2).filter(|_| number % 2 == 1);
+        } else if seed >= FIRST_EVACUATION_SEED {
+            return Some(Self::Evacuation { has_replicas: seed % 2 == 1 });
         } else if seed >= FIRST_REPLICA_SEED {
             return Some(Self::Replicas);
         } else if seed >= FIRST_DELEGATION_SEED {
@@ -92,6 +100,10 @@ impl Scenario {
             return Some(Self::Quorum);
         }
         Some(Self::ALL[(seed.checked_sub(FIRST_SCENARIO_SEED)? % Self::ALL.len() as u64) as usize])
+    }
+
+    pub fn has_replicas(self) -> bool {
+        matches!(self, Self::Replicas | Self::Evacuation { has_replicas: true })
     }
 
     /// Returns each action, with the percentage of runs that enable it.
@@ -148,6 +160,18 @@ impl Scenario {
                 update_task 30, stall_consumer 50, stop_node 50, stop_hub 40, restore_node 60,
                 restore_hub 50, force_failover 30, cut_links 30, delay_frames 25, wait_for_minutes 15
             ),
+            Self::Evacuation { has_replicas: false } => list_actions!(
+                lose_home_hub 100, send_message 100, open_task 50, update_task 50, stop_node 70,
+                restore_node 50, rotate_routinely 40, rotate_in_emergency 40, replace_secret 20,
+                remove_secret 20, move_agents_with_old_hub 20, restart_other_hub 40, cut_links 40,
+                isolate_node 30, delay_frames 30, stall_consumer 30
+            ),
+            Self::Evacuation { has_replicas: true } => list_actions!(
+                lose_home_hub 100, send_message 100, wait_for_takeover 80, open_task 50, update_task 50,
+                stop_replica 80, stop_all_replicas 30, pause_replica 50, partition_replica 40,
+                cut_replica_links 30, wipe_replica 50, roll_back_replica 40, hold_replica_frames 50,
+                move_agents_with_old_hub 50, restart_other_hub 30, delay_frames 30
+            ),
             Self::Quorum => list_actions!(
                 send_message 100, withhold_batches 80, roll_back_member 70, roll_back_minority 50,
                 wipe_member 40, restart_member 70, prolong_copies 40, interrupt_copy 30, hold_view_requests 50,
@@ -167,6 +191,10 @@ impl Scenario {
             Self::DisjointGroups => assign_disjoint_groups(options),
             Self::CommandsDuringFailover => options.hub_count = options.hub_count.max(4),
             Self::Quorum => assign_areas(options),
+            Self::Evacuation { .. } => {
+                options.hub_count = options.hub_count.max(6);
+                overrides.notice_ttl = Some(2 * SHORT_TTL);
+            }
             Self::ReusedKeys | Self::Refusals | Self::HeldMail | Self::Replicas => {}
         }
         options.settings = Settings::new(overrides).expect("the overrides are within their limits");

@@ -168,7 +168,7 @@ impl Fixture {
         let members = vec![build_member(0), build_member(1)];
         let replicas = members.iter().map(|member| member.key).collect();
         let active = self.replicas[index].client.process();
-        let register = Register { revision: 1, term: 1, active, members, replicas };
+        let register = Register { revision: 1, term: 1, active, members, replicas, next_hub: None };
         self.apply_change(
             index,
             RegisterChange { expected_revision: None, kind: Rewrite, register },

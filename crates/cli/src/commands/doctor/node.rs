@@ -11,7 +11,7 @@ use zoweave_node::server::NodeDirectory;
 use zoweave_protocol::AlertKind;
 
 use super::report::Report;
-use super::{host, mail, network, replicas, run_probe};
+use super::{evacuation, host, mail, network, replicas, run_probe};
 
 pub async fn check_node(report: &mut Report, path: &Path) {
     let (directory, config, client) = match load_node(path) {
@@ -34,7 +34,10 @@ pub async fn check_node(report: &mut Report, path: &Path) {
     let status = run_probe(read_status).await;
     let is_running = matches!(status, Ok(Some(_)));
     match status {
-        Ok(Some(status)) => check_status(report, status),
+        Ok(Some(status)) => {
+            evacuation::check_notices(report, &config, &status);
+            check_status(report, status)
+        }
         Ok(None) => {}
         Err(error) => report.add_error(
             "process",
@@ -52,6 +55,7 @@ pub async fn check_node(report: &mut Report, path: &Path) {
         Some(Err(error)) => report.add_error("outbox", error, "read the node's log"),
         None => {}
     }
+    evacuation::check_fallback_hubs(report, &directory.common, &config).await;
 }
 
 fn load_node(path: &Path) -> Result<(NodeDirectory, NodeConfig, Client)> {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use zoweave_client::types::{ApiError, ErrorCode};
 use zoweave_protocol::collections::{HashMap, HashSet};
-use zoweave_protocol::{AgentId, HubId, Invitation, OwnerTag, RotationSecret, Tip};
+use zoweave_protocol::{AgentId, Federation, HubId, Invitation, OwnerTag, RotationSecret, Tip};
 use zoweave_runtime::RequestId;
 
 use super::revocations::Revocations;
@@ -108,6 +108,20 @@ impl Secrets {
     /// The journal's invitations and the configured one, oldest first.
     pub fn invitations(&self) -> &[Invitation] {
         &self.invitations
+    }
+
+    /// Reads the fallback invitations with which agents can leave `home`, in the operator's order.
+    pub fn list_fallback_invitations(
+        &self,
+        federation: &Federation,
+        home: HubId,
+    ) -> Result<Vec<Invitation>, String> {
+        let mut invitations =
+            self.storage.load_fallback_invitations().map_err(|error| error.to_string())?;
+        invitations.retain(|&Invitation { hub, .. }| {
+            hub != home && federation.get_hub(hub).is_some() && !federation.is_replaced(hub)
+        });
+        Ok(invitations)
     }
 
     /// The hub at which new agents are created.

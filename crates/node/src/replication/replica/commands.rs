@@ -8,7 +8,7 @@ use zoweave_runtime::store::disk::FORMAT_VERSION;
 use zoweave_runtime::{Input, Io, RequestId};
 
 use super::{Replica, Role};
-use crate::command::{IdentityCommand, ReplicaCommand};
+use crate::command::ReplicaCommand;
 use crate::replication::active::has_same_replicas;
 use crate::replication::election::{self, RestartObstacle};
 use crate::replication::membership::Membership;
@@ -27,11 +27,6 @@ impl Replica {
             &Input::Command { request, ref command } => match command.strip_token() {
                 &Command::Replica(command) => self.handle_command(io, request, command),
                 _ if !is_active => io.reply_early(request, build_not_active_error().into()),
-                Command::Identity(command) if is_move(command) => {
-                    let message = "the agents of a node with standbys cannot move; remove the \
-                                   standbys, move the agents, and add the standbys again";
-                    io.reply_early(request, ApiError::new(ErrorCode::InvalidState, message).into())
-                }
                 _ => return Some(input),
             },
             &Input::CommandCancelled { request } if self.promotion == Some(request) => {
@@ -178,6 +173,9 @@ impl Replica {
                 return Some(format!("it needs its hub: {cause}"));
             }
             _ if self.is_founder => return refusal,
+            _ if self.seal.is_some() => {
+                return Some("the record of the replicas is moving to another hub".to_owned());
+            }
             _ => {}
         }
         let Some(register) = self.get_current_register() else {
@@ -241,12 +239,5 @@ fn convert_role(role: PeerRole) -> ReplicaRole {
         PeerRole::Joining => ReplicaRole::Joining,
         PeerRole::Standby => ReplicaRole::Standby,
         PeerRole::Active { .. } => ReplicaRole::Active,
-    }
-}
-
-fn is_move(command: &IdentityCommand) -> bool {
-    match command {
-        IdentityCommand::WithSecrets { command, .. } => is_move(command),
-        command => matches!(command, IdentityCommand::Move { .. }),
     }
 }

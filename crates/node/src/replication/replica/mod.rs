@@ -9,17 +9,19 @@
 
 mod commands;
 mod inactive;
+mod relocation;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use zoweave_protocol::register::{
-    ChangeKind, MemberId, ProbeAnswer, Register, RegisterChange, RegisterId, RegisterRefusal,
+    ChangeKind, MemberId, ProbeAnswer, Register, RegisterChange, RegisterId, RegisterLocation,
+    RegisterRefusal,
 };
 use zoweave_protocol::wire::ReplicaFrame;
 use zoweave_protocol::wire::replica::{CommitPosition, PeerRole, PeerStatus};
-use zoweave_protocol::{AlertKind, Federation, Instant, PublicKey};
+use zoweave_protocol::{AlertKind, Federation, HubId, Instant, PublicKey};
 use zoweave_runtime::federation::read_version;
 use zoweave_runtime::machine::{Input, Io, Machine};
 use zoweave_runtime::scheduling::Backoff;
@@ -51,6 +53,11 @@ pub(super) struct Replica {
     role: Role,
     peers: Peers,
     client: RegisterClient,
+    location: Option<RegisterLocation>,
+    /// The latest sealed value, until a later one is known.
+    seal: Option<Register>,
+    /// The last hub for which this replica has searched its files for an invitation.
+    sought_hub: Option<HubId>,
     /// Whether the group has answered at all.
     has_read_register: bool,
     /// Whether it has answered with none, or with an older one than before, and not since with a current one.
@@ -97,7 +104,14 @@ impl Replica {
             io,
         );
         let last_commit = Membership::load_last_commit(&io.store);
+        let location = config.secrets.load_register_location().unwrap_or_else(|error| {
+            tracing::warn!(%error, "looking for the register at the default hub");
+            None
+        });
         let mut replica = Self {
+            location,
+            seal: None,
+            sought_hub: None,
             register_id: config.keys.register_id(),
             list: config.list.clone(),
             role: Role::Waiting { member_id: Membership::load_trusted_id(&io.store), last_commit },
@@ -122,6 +136,8 @@ impl Replica {
             config,
         };
         replica.reload_list(io);
+        replica.load_routes(&io.store);
+        replica.follow_register(io, true);
         replica
     }
 
@@ -148,6 +164,11 @@ impl Replica {
             (_, PeerFrame { frame: ReplicaFrame::Tickets(tickets), .. }) => {
                 self.client.add_tickets(tickets)
             }
+            (_, PeerFrame { frame: ReplicaFrame::Location(location), .. }) => {
+                self.handle_register_events(io);
+                self.adopt_location(location);
+                self.follow_register(io, false)
+            }
             (
                 Role::Following(receiver),
                 PeerFrame { link, frame: ReplicaFrame::RecordPart(part), .. },
@@ -160,8 +181,12 @@ impl Replica {
     pub fn flush(&mut self, io: &mut Io<Reply>) {
         let now = io.now.monotonic;
         self.discount_own_pause(now);
-        self.run_due_maintenance(io);
+        let is_maintenance_due = self.maintenance_time <= now;
+        if is_maintenance_due {
+            self.run_maintenance(io);
+        }
         self.handle_register_events(io);
+        self.follow_register(io, is_maintenance_due);
         let versions =
             self.peers.list_statuses().map(|(_, status)| election::get_known_version(status));
         self.latest_known = versions.fold(self.latest_known, Ord::max);
@@ -172,7 +197,9 @@ impl Replica {
         self.client.set_probe_answer(Some(self.build_probe_answer(now)));
         self.client.flush(io);
         let mut peers = std::mem::take(&mut self.peers);
-        peers.flush(io, self.client.tickets(), |peer| self.build_status(peer, now));
+        peers.flush(io, self.client.tickets(), self.location.as_ref(), |peer| {
+            self.build_status(peer, now)
+        });
         self.peers = peers;
         let state = self.get_state();
         self.config.state.send_if_modified(|shown| shown.replace(state) != Some(state));
@@ -205,11 +232,9 @@ impl Replica {
         self.client.process().key
     }
 
-    /// Returns the register, unless a later one is known to exist or to have existed.
+    /// Returns the register, unless it is sealed, or a later one is known to exist or to have existed.
     fn get_current_register(&self) -> Option<&Register> {
-        let is_current =
-            |register: &&Register| (register.term, register.revision) >= self.latest_known;
-        self.client.register().filter(is_current)
+        self.client.register().filter(|register| is_current(register, self.latest_known))
     }
 
     /// While this process did not run, it could not hear the others.
@@ -225,10 +250,7 @@ impl Replica {
         }
     }
 
-    fn run_due_maintenance(&mut self, io: &mut Io<Reply>) {
-        if io.now.monotonic < self.maintenance_time {
-            return;
-        }
+    fn run_maintenance(&mut self, io: &mut Io<Reply>) {
         self.maintenance_time = io.now.monotonic + MAINTENANCE_INTERVAL;
         self.load_routes(&io.store);
         if self.has_read_register && self.get_current_register().is_none() && self.may_request(io) {
@@ -272,6 +294,7 @@ impl Replica {
                     (self.has_read_register, self.backoff) = (true, Backoff::default());
                     self.latest_known = self.latest_known.max((register.term, register.revision));
                     self.is_register_lost &= (register.term, register.revision) < self.latest_known;
+                    self.track_register(&register);
                     if register.active != self.client.process() {
                         self.previous_active = Some(register.active.key);
                     }
@@ -308,8 +331,9 @@ impl Replica {
         }
     }
 
+    /// After a seal, the only request is its import.
     fn may_request(&self, io: &Io<Reply>) -> bool {
-        !self.client.has_request() && self.retry_time <= io.now.monotonic
+        self.seal.is_none() && !self.client.has_request() && self.retry_time <= io.now.monotonic
     }
 
     fn build_replacement(
@@ -328,18 +352,23 @@ impl Replica {
         let (process, may_request) = (self.client.process(), self.may_request(io));
         let Role::Active(active) = &mut self.role else { return };
         let stored = self.client.register();
-        let is_current =
-            |register: &&Register| (register.term, register.revision) >= self.latest_known;
-        let current = stored.filter(is_current);
+        let current = stored.filter(|register| is_current(register, self.latest_known));
         let register = current.filter(|register| register.active == process);
         // A peer can report the term of this replica's rewrite before the group does.
         let is_deposed = current.is_some() != register.is_some()
             || self.latest_known.0 > active.term.max(active.requested_term);
         register.into_iter().for_each(|register| active.set_term(register.term));
         active.update_followers(io, &mut self.peers, register);
-        let change = register
-            .filter(|_| may_request)
-            .and_then(|register| active.build_register_update(register, &self.list));
+        let change = register.filter(|_| may_request).and_then(|register| {
+            active.build_register_update(register, &self.list).or_else(|| {
+                let is_movable = |hub: &HubId| {
+                    *hub != self.client.invitation().hub
+                        && self.client.federation().get_hub(*hub).is_some()
+                };
+                let hub = active.node.get_connected_default_hub().filter(is_movable)?;
+                Some(register.build_update(|sealed| sealed.next_hub = Some(hub)))
+            })
+        });
         // This step's writes must be complete even if it is the last, so the machine flushes in any case.
         let has_new_secrets = active.flush(io);
         let (member_id, first_commit) = (active.member_id, active.first_commit);
@@ -417,4 +446,8 @@ impl Replica {
         };
         PeerStatus { store_format_version: FORMAT_VERSION, term, revision, role }
     }
+}
+
+fn is_current(register: &Register, latest_known: (u64, u64)) -> bool {
+    register.next_hub.is_none() && (register.term, register.revision) >= latest_known
 }
