@@ -190,7 +190,7 @@ impl Components {
                 self.links.handle_joined(context, link)
             }
             Frame::Session(SessionFrame::Counters(counters)) => {
-                self.hub_counters.merge_counters(context, counters)
+                self.hub_counters.merge_counters(context, link, counters)
             }
             Frame::Session(SessionFrame::View(view)) => self.links.handle_view(context, link, view),
             Frame::Session(SessionFrame::Registrations { owner_tag, agents, next }) => {
