@@ -15,8 +15,8 @@ use zoweave_runtime::LinkId;
 use super::table::{self, RecencyKey};
 use crate::Context;
 
-/// Precedes each frame, so that new pins share one, and a connect's other traffic goes first.
-const FRAME_DELAY: Duration = Duration::from_millis(500);
+/// Between two frames, so that new pins share one. It also lets a connect's other traffic go first.
+const FRAME_INTERVAL: Duration = Duration::from_millis(500);
 /// Beyond this many frames of queued entries, the stored pins are sent again instead.
 const MAX_QUEUED_FRAME_COUNT: usize = 64;
 
@@ -26,7 +26,9 @@ pub(super) struct StandbyWatch {
     /// Where the stored pins continue, until all are sent.
     cursor: Option<Bound<RecencyKey>>,
     queued_entries: HashMap<AgentId, Tip>,
-    next_frame_at: Option<Instant>,
+    next_frame_at: Instant,
+    /// Sent since the last request for an answer, which is only for flow control.
+    unanswered_entry_count: usize,
     is_awaiting_answer: bool,
 }
 
@@ -47,16 +49,13 @@ impl StandbyWatch {
 
     /// Starts over if `link` is new, since a hub keeps a watch list per link.
     pub fn flush(&mut self, context: &mut Context, link: Option<LinkId>) {
-        if self.link != link {
-            *self = Self { link, cursor: Some(Bound::Unbounded), ..Self::default() };
-        }
-        let has_entries = self.cursor.is_some() || !self.queued_entries.is_empty();
-        let Some(link) = link.filter(|_| has_entries && !self.is_awaiting_answer) else { return };
         let now = context.io.now.monotonic;
-        if now < *self.next_frame_at.get_or_insert(now + FRAME_DELAY) {
-            return;
+        let next_frame_at = now + FRAME_INTERVAL;
+        if self.link != link {
+            *self = Self { link, cursor: Some(Bound::Unbounded), next_frame_at, ..Self::default() };
         }
-        self.next_frame_at = None;
+        let is_due = self.next_timeout().is_some_and(|time| time <= now);
+        let Some(link) = link.filter(|_| is_due) else { return };
         // New pins take at most half of a frame from the stored ones.
         let max_count = MAX_WATCH_ENTRY_COUNT / if self.cursor.is_some() { 2 } else { 1 };
         let queued_count = self.queued_entries.len().min(max_count);
@@ -67,14 +66,21 @@ impl StandbyWatch {
             self.cursor = rows.get(limit - 1).map(|(key, _)| Bound::Excluded(*key));
             pins.extend(rows.into_iter().map(|((_, agent), tip)| (agent, tip)));
         }
-        self.is_awaiting_answer = !pins.is_empty();
-        if self.is_awaiting_answer {
-            let entries = pins.into_iter().map(|(agent, tip)| WatchEntry { agent, tip }).collect();
-            context.io.send_early(link, BroadcastFrame::Watch { entries, tag: Some(0) });
+        if pins.is_empty() {
+            return;
         }
+        self.next_frame_at = next_frame_at;
+        self.unanswered_entry_count += pins.len();
+        self.is_awaiting_answer = self.unanswered_entry_count >= MAX_WATCH_ENTRY_COUNT;
+        self.unanswered_entry_count %= MAX_WATCH_ENTRY_COUNT;
+        let entries = pins.into_iter().map(|(agent, tip)| WatchEntry { agent, tip }).collect();
+        let tag = self.is_awaiting_answer.then_some(0);
+        context.io.send_early(link, BroadcastFrame::Watch { entries, tag });
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
-        self.next_frame_at
+        let has_entries = self.cursor.is_some() || !self.queued_entries.is_empty();
+        (self.link.is_some() && has_entries && !self.is_awaiting_answer)
+            .then_some(self.next_frame_at)
     }
 }

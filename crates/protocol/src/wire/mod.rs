@@ -136,6 +136,16 @@ impl Frame {
             _ => Lane::Control,
         }
     }
+
+    /// Whether the link must notice the frame's loss within a second. Nothing waits for the other frames,
+    /// and their acknowledgements would wake both ends again.
+    pub fn needs_link_ack(&self) -> bool {
+        !matches!(
+            self,
+            Self::Session(SessionFrame::Counters(_))
+                | Self::Broadcast(BroadcastFrame::Watch { tag: None, .. })
+        )
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

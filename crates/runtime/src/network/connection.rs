@@ -225,11 +225,13 @@ impl Connection {
                 self.monitor.record_large_write(Instant::now());
             }
             let chunks = state.send_queue.take_chunks(IO_BYTES);
+            let needs_ack = state.needs_ack;
+            state.needs_ack &= state.send_queue.byte_count() > 0;
             drop(state);
             if chunks.is_empty() && !self.monitor.has_unsent_signals() {
                 return Ok(false);
             }
-            let signals = self.monitor.start_write(Instant::now(), !chunks.is_empty()).encode();
+            let signals = self.monitor.start_write(Instant::now(), needs_ack).encode();
             // Without a buffer limit, rustls takes all bytes.
             self.turn_bytes +=
                 self.session.writer().write_vectored(&[&signals[..], &chunks].map(IoSlice::new))?;

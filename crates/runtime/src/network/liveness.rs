@@ -58,11 +58,11 @@ impl LivenessMonitor {
     }
 
     /// Returns the signals of a write that the caller makes now.
-    pub fn start_write(&mut self, now: Instant, has_chunks: bool) -> SignalSet {
+    pub fn start_write(&mut self, now: Instant, needs_ack: bool) -> SignalSet {
         let mut signals = std::mem::take(&mut self.unsent_signals);
         // The dialer notices the loss of a reply, and a passive acceptor sends nothing else.
         let is_reply = self.liveness == Liveness::Passive || self.ack_deadline.is_some();
-        if has_chunks && (self.is_dialer || !is_reply) {
+        if needs_ack && (self.is_dialer || !is_reply) {
             signals.insert(Signal::AckRequest);
         }
         if signals.contains(Signal::Keepalive) {

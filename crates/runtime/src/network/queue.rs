@@ -39,6 +39,8 @@ pub struct LinkState {
     pub unencoded_frames: Vec<(Frame, usize)>,
     pub unencoded_bytes: usize,
     pub send_queue: SendQueue,
+    /// Whether a frame since `send_queue` was last empty has [`Frame::needs_link_ack`].
+    pub needs_ack: bool,
     /// The cost of this link's events that the machine has not finished handling.
     pub unhandled_bytes: usize,
     /// The part of that which has [`Priority::Bulk`].
@@ -114,6 +116,7 @@ impl SharedLink {
             let encoded_frame = frame.encode_split();
             let mut state = self.lock();
             state.unencoded_bytes -= size_bytes;
+            state.needs_ack |= frame.needs_link_ack();
             state.send_queue.push(frame.lane(), encoded_frame);
         }
     }
