@@ -22,16 +22,18 @@ use super::rollback_guard::RollbackGuard;
 use super::subscribers::{Source, Subscriber};
 use crate::{Context, Event};
 
-/// How long a report for which nothing waits may wait to share a batch, and how long the followers that
-/// no confirmation needs wait for one.
-const MAX_DELAY: Duration = Duration::from_millis(250);
+/// How long a report for which nothing waits may wait to share a batch.
+const MAX_REPORT_DELAY: Duration = Duration::from_millis(250);
+/// How long the followers that no confirmation needs wait for a batch.
+const MAX_FOLLOWER_DELAY: Duration = Duration::from_secs(1);
 /// With this many unconfirmed batches, further reports merge in memory.
 const MAX_UNCONFIRMED_BATCH_COUNT: usize = 256;
-/// Scheduling alone delays a confirmation by this much, so it is not overdue before.
-const MIN_CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(5);
-/// After an overdue confirmation, one more follower than needed gets each batch at once for this long. On
-/// quiet machines it would only add a sixth to the hubs' CPU time; see journal/quorum-log.md.
+/// After frequent overdue confirmations, one more follower than needed gets each batch at once for this
+/// long. On quiet machines it would only add a sixth to the hubs' CPU time; see journal/lone-message-cost.md.
 const SPARE_FOLLOWER_DURATION: Duration = Duration::from_secs(10);
+/// They are frequent from this count on, which each batch multiplies by `OVERDUE_COUNT_DECAY`.
+const FREQUENT_OVERDUE_COUNT: f32 = 4.0;
+const OVERDUE_COUNT_DECAY: f32 = 63.0 / 64.0;
 /// Between requests to a member that has no feed.
 const REMINDER_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -50,6 +52,9 @@ pub(super) struct Primary {
     batch_deadline: Option<Instant>,
     /// Oldest first.
     unconfirmed_batches: VecDeque<WrittenBatch>,
+    overdue_count: f32,
+    /// The earlier batches were overdue together, and count once.
+    next_counted_batch: BatchIndex,
     spare_follower_until: Instant,
 }
 
@@ -76,6 +81,18 @@ pub(super) struct Leadership {
 struct UnsyncedWrite {
     log_index: u64,
     commit: CommitNumber,
+}
+
+impl Primary {
+    fn record_overdue_confirmation(&mut self, now: Instant) {
+        if self.unconfirmed_batches[0].batch >= self.next_counted_batch {
+            self.next_counted_batch = self.next_batch;
+            self.overdue_count += 1.0;
+            if self.overdue_count >= FREQUENT_OVERDUE_COUNT {
+                self.spare_follower_until = now + SPARE_FOLLOWER_DURATION;
+            }
+        }
+    }
 }
 
 impl Leadership {
@@ -137,6 +154,8 @@ impl Member {
             next_batch: BatchIndex::default(),
             batch_deadline: None,
             unconfirmed_batches: VecDeque::new(),
+            overdue_count: 0.0,
+            next_counted_batch: BatchIndex::default(),
             spare_follower_until: Instant(0),
         });
         primary.view = view;
@@ -156,7 +175,7 @@ impl Member {
         report: SessionReport,
         is_urgent: bool,
     ) -> Option<BatchIndex> {
-        let batch = self.schedule_batch(if is_urgent { now } else { now + MAX_DELAY })?;
+        let batch = self.schedule_batch(if is_urgent { now } else { now + MAX_REPORT_DELAY })?;
         match self.primary.as_mut()?.unwritten_reports.entry(report.agent) {
             Entry::Vacant(entry) => _ = entry.insert(report),
             Entry::Occupied(entry) => {
@@ -308,6 +327,7 @@ impl Member {
             written_at,
         });
         primary.next_batch.0 += 1;
+        primary.overdue_count *= OVERDUE_COUNT_DECAY;
         self.select_prompt_followers(written_at);
     }
 
@@ -315,7 +335,7 @@ impl Member {
     fn select_prompt_followers(&mut self, now: Instant) {
         let (Some(primary), Some(leadership)) = (&self.primary, &self.leadership) else { return };
         self.subscribers.sort_by_key(|feed| {
-            let is_overdue = feed.measure_wait(now) > compute_timeout(feed);
+            let is_overdue = feed.measure_wait(now) > feed.compute_timeout();
             let latency =
                 if is_overdue { feed.estimate_latency(now) } else { feed.latency.smoothed() };
             (feed.stored_index.is_none(), latency)
@@ -338,18 +358,18 @@ impl Member {
 
         let (now, Some(primary)) = (context.io.now.monotonic, &mut self.primary) else { return };
         let needed_followers = self.subscribers.iter().take(leadership.count_majority() - 1);
-        let timeout = needed_followers.map(compute_timeout).max().unwrap_or_default();
+        let timeout = needed_followers.map(Subscriber::compute_timeout).max().unwrap_or_default();
         let overdue_time =
             primary.unconfirmed_batches.front().map(|batch| batch.written_at + timeout);
         if overdue_time.is_some_and(|time| time <= now) {
-            primary.spare_follower_until = now + SPARE_FOLLOWER_DURATION;
+            primary.record_overdue_confirmation(now);
         }
         let source = Source { group: &self.group, log: &self.log, common_index };
         self.subscribers.retain_mut(|feed| {
             if !feed.has_unsent_batches(source.log) {
                 return true;
             }
-            let deadline = *feed.send_deadline.get_or_insert(now + MAX_DELAY);
+            let deadline = *feed.send_deadline.get_or_insert(now + MAX_FOLLOWER_DELAY);
             let deadline = deadline.min(overdue_time.unwrap_or(deadline));
             !self.wakeup.poll_deadline(context, deadline) || feed.send_window(context.io, source)
         });
@@ -377,9 +397,4 @@ impl Member {
         };
         self.send_request(context, Purpose::Announcement, members, request);
     }
-}
-
-/// Returns the time after which the follower's acknowledgement is overdue.
-fn compute_timeout(follower: &Subscriber) -> Duration {
-    follower.latency.compute_timeout().max(MIN_CONFIRMATION_TIMEOUT)
 }

@@ -20,6 +20,8 @@ use crate::{Context, Reply};
 
 /// Bounds the unacknowledged batches of one feed. At a round trip of 300 ms it carries 80,000 reports a second.
 const WINDOW_BYTES: usize = 4 << 20;
+/// Scheduling alone delays an acknowledgement by this much, so it is not overdue before.
+const MIN_ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(5);
 
 pub(super) struct Subscriber {
     pub peer: HubId,
@@ -37,6 +39,9 @@ pub(super) struct Subscriber {
     pub unacknowledged_bytes: usize,
     /// From a frame to its acknowledgement.
     pub latency: RoundTripEstimator,
+    /// The same, with each sample limited to the timeout, so that one pause does not delay the detection
+    /// of the next.
+    usual_latency: RoundTripEstimator,
     /// When the receiver gets the batches that were withheld from it.
     pub send_deadline: Option<Instant>,
 }
@@ -69,6 +74,11 @@ impl Subscriber {
     /// Returns how long an acknowledgement is expected to take. An overdue one raises that at once.
     pub fn estimate_latency(&self, now: Instant) -> Duration {
         self.measure_wait(now).max(self.latency.smoothed())
+    }
+
+    /// Returns the time after which an acknowledgement is overdue.
+    pub fn compute_timeout(&self) -> Duration {
+        self.usual_latency.compute_timeout().max(MIN_ACKNOWLEDGEMENT_TIMEOUT)
     }
 
     /// Returns the age of the oldest unacknowledged frame.
@@ -147,6 +157,7 @@ impl Subscriber {
             self.unacknowledged_bytes -= frame.byte_count;
         }
         self.latency.add_sample(now.duration_since(sent_at));
+        self.usual_latency.add_sample(now.duration_since(sent_at).min(self.compute_timeout()));
         Some(sent_at)
     }
 
@@ -256,6 +267,7 @@ impl Member {
             unacknowledged_frames: VecDeque::new(),
             unacknowledged_bytes: 0,
             latency,
+            usual_latency: latency,
             send_deadline: None,
         });
     }

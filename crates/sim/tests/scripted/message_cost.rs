@@ -24,23 +24,43 @@ fn deliver_message(simulation: &mut Simulation, sender: &Agent, recipient: &Agen
     simulation.assert_delivered(message);
 }
 
+fn delay_confirmation(simulation: &mut Simulation, agent: &Agent, delay: Duration) {
+    simulation.set_frame_filter(|_, _, frame| match frame {
+        Frame::View(ViewFrame { body: ViewBody::FeedReply(_), .. }) => FrameAction::Hold,
+        _ => FrameAction::Deliver,
+    });
+    let message = simulation.send_message(agent, agent, "delayed");
+    simulation.run_for(delay);
+    simulation.clear_frame_filter();
+    simulation.assert_delivered(message);
+}
+
 #[test]
-fn batch_goes_to_more_followers_than_needed_only_after_an_overdue_confirmation() {
-    let cases = [(false, 0, 3), (false, 1, 5), (true, 0, 4), (true, 1, 4), (true, 2, 5)];
-    for (was_overdue, silent_count, expected_count) in cases {
+fn one_long_delay_of_the_followers_does_not_prolong_the_wait_for_a_paused_one() {
+    for paused_hub in [0, 2, 3, 4, 5] {
+        let (mut simulation, _, bob) = start_pair();
+        (0..10).for_each(|_| deliver_message(&mut simulation, &bob, &bob));
+        delay_confirmation(&mut simulation, &bob, Duration::from_millis(200));
+        simulation.pause_host(Host::Hub(paused_hub));
+        let start = simulation.now();
+        deliver_message(&mut simulation, &bob, &bob);
+        let elapsed = simulation.now().duration_since(start);
+        assert!(elapsed < Duration::from_millis(60), "paused_hub={paused_hub}: {elapsed:?}");
+    }
+}
+
+#[test]
+fn batch_goes_to_more_followers_than_needed_only_after_frequent_overdue_confirmations() {
+    let cases = [(0, 0, 3), (0, 1, 5), (1, 0, 3), (6, 0, 4), (6, 1, 4), (6, 2, 5)];
+    for (overdue_count, silent_count, expected_count) in cases {
         let (mut simulation, _, bob) = start_pair();
         simulation.add_round_trip(Host::Hub(1), Host::Hub(5), Duration::from_millis(40));
         (0..10).for_each(|_| deliver_message(&mut simulation, &bob, &bob));
-        if was_overdue {
-            simulation.set_frame_filter(|_, _, frame| match frame {
-                Frame::View(ViewFrame { body: ViewBody::FeedReply(_), .. }) => FrameAction::Hold,
-                _ => FrameAction::Deliver,
-            });
-            simulation.send_message(&bob, &bob, "delayed");
-            simulation.run_for(Duration::from_millis(30));
-            simulation.clear_frame_filter();
+        simulation.run_for(Duration::from_secs(15));
+        for _ in 0..overdue_count {
+            delay_confirmation(&mut simulation, &bob, Duration::from_millis(30));
         }
-        simulation.run_for(Duration::from_secs(if was_overdue { 3 } else { 15 }));
+        simulation.run_for(Duration::from_secs(3));
         let (recorder, receivers) = mpsc::channel();
         let (mut silent_members, mut counted_index) = (BTreeSet::new(), None);
         simulation.set_frame_filter(move |sender, receiver, frame| match frame {
@@ -72,7 +92,7 @@ fn batch_goes_to_more_followers_than_needed_only_after_an_overdue_confirmation()
         assert_eq!(
             BTreeSet::from_iter(receivers.try_iter()).len(),
             expected_count,
-            "was_overdue={was_overdue}, silent_count={silent_count}"
+            "overdue_count={overdue_count}, silent_count={silent_count}"
         );
     }
 }
