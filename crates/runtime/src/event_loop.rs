@@ -18,8 +18,6 @@ use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, 
 use tokio::runtime::Runtime;
 use tokio::sync::Notify;
 
-/// The longest that an inline call delays the spawned tasks.
-const TAKEOVER_DELAY: Duration = Duration::from_millis(10);
 /// The default of a main thread, whose tasks the standby thread runs.
 const STANDBY_STACK_BYTES: usize = 8 << 20;
 
@@ -31,7 +29,8 @@ enum InlineCall {
     Unavailable,
     /// The waker makes [`run_event_loop`] leave the runtime.
     Available(Waker),
-    Scheduled(Box<dyn FnOnce()>),
+    /// With its takeover delay.
+    Scheduled(Box<dyn FnOnce()>, Duration),
 }
 
 struct Standby {
@@ -62,13 +61,16 @@ pub fn run_event_loop<T>(runtime: &Runtime, future: impl Future<Output = T>) -> 
         builder.stack_size(STANDBY_STACK_BYTES).spawn_scoped(scope, || standby.serve(runtime))?;
         loop {
             let output = runtime.block_on(std::future::poll_fn(|context| {
-                if INLINE_CALL.with_borrow(|call| matches!(call, InlineCall::Scheduled(_))) {
+                if INLINE_CALL.with_borrow(|call| matches!(call, InlineCall::Scheduled(..))) {
                     return Poll::Ready(None);
                 }
                 INLINE_CALL.set(InlineCall::Available(context.waker().clone()));
                 futures.poll_next_unpin(context)
             }));
-            standby.monitor_call(run_scheduled_call);
+            if let InlineCall::Scheduled(call, delay) = INLINE_CALL.replace(InlineCall::Unavailable)
+            {
+                standby.monitor_call(call, delay);
+            }
             if let Some(output) = output {
                 return Ok(output);
             }
@@ -81,16 +83,17 @@ pub(crate) fn can_call_inline() -> bool {
     INLINE_CALL.with_borrow(|call| matches!(call, InlineCall::Available(_)))
 }
 
-/// Runs `call` on this thread, after the tasks that are ready. [`can_call_inline`] must hold.
-pub(crate) fn schedule_inline_call(call: impl FnOnce() + 'static) {
-    let previous = INLINE_CALL.replace(InlineCall::Scheduled(Box::new(call)));
+/// Runs `call` on this thread, after the tasks that are ready. It delays the spawned tasks by at most
+/// `takeover_delay`, which must not be zero. [`can_call_inline`] must hold.
+pub(crate) fn schedule_inline_call(takeover_delay: Duration, call: impl FnOnce() + 'static) {
+    let previous = INLINE_CALL.replace(InlineCall::Scheduled(Box::new(call), takeover_delay));
     let InlineCall::Available(waker) = previous else { panic!("can_call_inline is false") };
     waker.wake();
 }
 
 /// Runs this thread's scheduled call now, if it has one.
 pub(crate) fn run_scheduled_call() {
-    if let InlineCall::Scheduled(call) = INLINE_CALL.replace(InlineCall::Unavailable) {
+    if let InlineCall::Scheduled(call, _) = INLINE_CALL.replace(InlineCall::Unavailable) {
         call();
     }
 }
@@ -108,9 +111,9 @@ impl Standby {
         }
     }
 
-    fn monitor_call(&self, call: impl FnOnce()) {
+    fn monitor_call(&self, call: impl FnOnce(), takeover_delay: Duration) {
         self.is_call_running.store(true, Ordering::SeqCst);
-        self.set_timer(TAKEOVER_DELAY);
+        self.set_timer(takeover_delay);
         call();
         self.end_call(Duration::ZERO);
     }
@@ -146,6 +149,8 @@ mod tests {
     use super::*;
     use crate::process::build_runtime;
 
+    const TAKEOVER_DELAY: Duration = Duration::from_millis(10);
+
     #[test]
     fn tasks_and_timers_run_during_each_blocked_inline_call() {
         let main_thread = std::thread::current().id();
@@ -159,7 +164,7 @@ mod tests {
                     unblock_sender.send(()).unwrap();
                     call_thread
                 });
-                schedule_inline_call(move || {
+                schedule_inline_call(TAKEOVER_DELAY, move || {
                     start_sender.send(std::thread::current().id()).unwrap();
                     unblock_receiver.recv_timeout(Duration::from_mins(1)).unwrap();
                 });

@@ -42,8 +42,9 @@ impl StoreThreads {
         let log_thread = Some(LogThread { tasks, load: load.clone() });
         let run_log_tasks = move || {
             for mut task in receiver {
+                load.lock().record_task_start(Instant::now());
                 retry_until_complete(|| load.measure_task(&mut task));
-                load.lock().queued_task_count -= 1;
+                load.lock().record_task_end();
             }
         };
         Ok(Self {
@@ -99,7 +100,8 @@ impl LogThread {
             return self.queue_task(task);
         }
         let log_thread = self.clone();
-        event_loop::schedule_inline_call(move || {
+        let takeover_delay = self.load.lock().compute_takeover_delay(Instant::now());
+        event_loop::schedule_inline_call(takeover_delay, move || {
             // Only the log's thread waits for disk space.
             if !log_thread.load.measure_task(&mut task) {
                 log_thread.queue_task(task);
@@ -108,7 +110,7 @@ impl LogThread {
     }
 
     fn queue_task(&self, task: StoreTask) {
-        self.load.lock().queued_task_count += 1;
+        self.load.lock().record_queued_task(Instant::now());
         self.tasks.send(task).expect("no store task panics");
     }
 }
