@@ -113,6 +113,7 @@ fn list_slowdowns(plan: &Plan) -> HashMap<ProcessKey, Intervals> {
                 | Action::LimitBandwidth { .. }
                 | Action::SlowDisk { .. }
                 | Action::ThrottleCpu { .. }
+                | Action::ShareCore { .. }
         ) {
             let start = convert_to_time(step.at);
             let end = start + action.fault_duration().map_or(NEVER, convert_to_time);

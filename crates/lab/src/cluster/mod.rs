@@ -10,6 +10,7 @@ mod process;
 mod proxy;
 mod replicas;
 mod resources;
+mod shared_core;
 mod slowdown;
 mod timer;
 mod usage;

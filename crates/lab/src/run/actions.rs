@@ -102,6 +102,14 @@ impl Executor {
                 self.list_consumers(step_index)
                     .for_each(|consumer| consumer.kill_signal.notify_one());
             }
+            Action::ShareCore { busy_threads, .. } => {
+                let (context, members) = (self.context.clone(), step.processes.clone());
+                if members.iter().any(|&key| context.cluster.find_process(key).is_some()) {
+                    self.start_slowdown(step, move |is_over| async move {
+                        context.cluster.share_core(&members, busy_threads, is_over).await
+                    });
+                }
+            }
             Action::Partition { .. }
             | Action::Disconnect { .. }
             | Action::Delay { .. }
@@ -177,9 +185,10 @@ impl Executor {
                 process.change_sync_delay(delay)?;
                 self.schedule_end(step, async move { process.change_sync_delay(-delay) });
             }
-            &Action::ThrottleCpu { share, period, .. } => {
-                self.start_throttle(step, process, share, period)
-            }
+            &Action::ThrottleCpu { share, period, .. } => self
+                .start_slowdown(step, move |is_over| async move {
+                    process.throttle_cpu(share, period, is_over).await
+                }),
             Action::Clone { label, with_secret, .. } => {
                 if let ProcessKey::Node(node) = process.key
                     && let Some(original) = plan.topology.get_node(node).clone_of
@@ -239,17 +248,15 @@ impl Executor {
         cluster.network.set_fault(plan, &cluster.keys, step, is_active);
     }
 
-    fn start_throttle(
+    /// `run_slowdown` gets a function that returns whether the fault of `step` has ended.
+    fn start_slowdown<F: Future<Output = ()> + Send + 'static>(
         self: &Arc<Self>,
         step: &Step,
-        process: Arc<Process>,
-        share: f64,
-        period: Duration,
+        run_slowdown: impl FnOnce(Box<dyn Fn() -> bool + Send + Sync>) -> F,
     ) {
         let (context, end) = (self.context.clone(), self.get_end_time(step).unwrap_or(NEVER));
-        self.context.spawn_until_stopped(async move {
-            process.throttle_cpu(share, period, || context.recorder.now() >= end).await
-        });
+        let is_over = move || context.recorder.now() >= end || context.stop.is_cancelled();
+        self.context.spawn_until_stopped(run_slowdown(Box::new(is_over)));
         // The drain waits for the end of every timed fault.
         self.schedule_end(step, async { Ok(()) });
     }

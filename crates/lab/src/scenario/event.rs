@@ -100,6 +100,15 @@ pub enum Action {
         #[serde(default, with = "humantime_serde")]
         heal_after: Option<Duration>,
     },
+    ShareCore {
+        hubs: Option<HubSelector>,
+        nodes: Option<Selector>,
+        /// They spin on the same core.
+        #[serde(default)]
+        busy_threads: u8,
+        #[serde(default, with = "humantime_serde")]
+        heal_after: Option<Duration>,
+    },
     Backup {
         hubs: Option<HubSelector>,
         nodes: Option<Selector>,
@@ -181,6 +190,7 @@ impl Action {
             Self::LimitBandwidth { .. } => "limit_bandwidth",
             Self::SlowDisk { .. } => "slow_disk",
             Self::ThrottleCpu { .. } => "throttle_cpu",
+            Self::ShareCore { .. } => "share_core",
             Self::Backup { .. } => "backup",
             Self::Restore { .. } => "restore",
             Self::Wipe { .. } => "wipe",
@@ -204,6 +214,7 @@ impl Action {
             | Self::LimitBandwidth { hubs, .. }
             | Self::SlowDisk { hubs, .. }
             | Self::ThrottleCpu { hubs, .. }
+            | Self::ShareCore { hubs, .. }
             | Self::Backup { hubs, .. }
             | Self::Restore { hubs, .. }
             | Self::Wipe { hubs, .. }
@@ -225,6 +236,7 @@ impl Action {
             | Self::LimitBandwidth { nodes, .. }
             | Self::SlowDisk { nodes, .. }
             | Self::ThrottleCpu { nodes, .. }
+            | Self::ShareCore { nodes, .. }
             | Self::Backup { nodes, .. }
             | Self::Restore { nodes, .. }
             | Self::Wipe { nodes, .. }
@@ -269,6 +281,7 @@ impl Action {
             | Self::LimitBandwidth { heal_after: duration, .. }
             | Self::SlowDisk { heal_after: duration, .. }
             | Self::ThrottleCpu { heal_after: duration, .. }
+            | Self::ShareCore { heal_after: duration, .. }
             | Self::SlowConsumer { heal_after: duration, .. }
             | Self::Impersonate { heal_after: duration, .. } => duration,
             Self::Restore { restart_after, .. }
