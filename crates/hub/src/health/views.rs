@@ -73,7 +73,7 @@ pub(super) fn check_speed(statuses: &[ViewStatus], federation: &Federation) -> C
         let cause = match resource {
             Resource::Disk => "its disk is slow",
             Resource::Link => "its links are slow",
-            Resource::Processor => "its process is paused or throttled",
+            Resource::Processor => "its process is paused, throttled or short of cores",
         };
         let home = federation.format_hub_name(status.home);
         let effect = match status.view.filter(|_| !status.is_serving) {

@@ -30,7 +30,7 @@ pub(super) struct Delays {
     pub sync: Duration,
     /// What the round trip to a majority exceeds its distance by.
     pub link: Duration,
-    /// What repeated pauses cost per second.
+    /// What repeated pauses cost per second, and the wait for a core.
     pub pause: Duration,
 }
 
@@ -157,7 +157,7 @@ impl Member {
     /// Returns lower bounds, from the running measurement or else from the work in progress.
     pub fn estimate_delays(&mut self, context: &Context) -> Delays {
         let now = context.io.now.monotonic;
-        let pause = context.io.delays.compute_pause_rate(now);
+        let pause = context.io.delays.compute_pause_rate(now) + context.io.delays.core_delay;
         let link = self.estimate_feed_delay(context);
         let Some(running) = &self.measurements.running else {
             return Delays { sync: context.io.measure_sync_wait(), link, pause };

@@ -18,6 +18,9 @@ use crate::Context;
 /// A member is slow if its delay exceeds this, plus `SLOWNESS_FACTOR` times the others'.
 const MIN_SLOW_DELAY: Duration = Duration::from_millis(50);
 const SLOWNESS_FACTOR: u32 = 5;
+/// A failback has this lower factor for pauses. A catch-up slows the other members, and a home hub that
+/// passed only because of that would hand its group over again within seconds.
+const FAILBACK_PAUSE_FACTOR: u32 = 2;
 /// This multiple of the hub's longest recent step or backlog is due to its load, which would move with the group.
 pub(super) const LOAD_FACTOR: u32 = 10;
 /// Surveys must find the hub slow for this long, and `CONFIRMATION_COUNT` times in a row. Two suffice if
@@ -59,7 +62,7 @@ pub(super) struct Slowness {
     survey_started_at: Instant,
     survey_ended_at: Instant,
     next_survey_time: Instant,
-    /// Whether the latest survey found this hub healthy.
+    /// Whether the latest survey found this hub healthy enough for a failback.
     has_passed: bool,
     /// Set while consecutive surveys find this hub slow.
     streak: Option<Streak>,
@@ -279,8 +282,10 @@ impl Member {
             now + (reference * SURVEY_SPACING_FACTOR).clamp(SURVEY_INTERVAL, MAX_SURVEY_INTERVAL),
         );
         slowness.survey_ended_at = now;
-        slowness.has_passed = delays.compute_total() <= compute_slow_delay(reference);
-        if slowness.has_passed {
+        let is_healthy = delays.compute_total() <= compute_slow_delay(reference);
+        slowness.has_passed =
+            is_healthy && delays.pause <= MIN_SLOW_DELAY + FAILBACK_PAUSE_FACTOR * reference;
+        if is_healthy {
             return slowness.streak = None;
         }
         let status = SlownessStatus {

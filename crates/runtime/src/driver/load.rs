@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 
-use super::contention::Contention;
+use super::contention::{CoreTicks, read_wait_time};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A thread that runs steps and I/O for this share of the time gives the steps to a thread of their own.
@@ -28,9 +28,18 @@ const MAX_IDLE_SHARE_TO_PACE: f64 = 0.15;
 const STEP_INTERVAL_CHANGE: Duration = Duration::from_millis(2);
 /// A message passes about a dozen steps before its handler starts.
 const MAX_STEP_INTERVAL: Duration = Duration::from_millis(20);
+/// The core delay is what this much work would wait for a core.
+const REFERENCE_WORK: Duration = Duration::from_millis(10);
+/// Added to the run share, so that a few waits of a nearly idle thread cause no long core delay.
+const RUN_SHARE_OFFSET: f64 = 0.02;
+const CORE_DELAY_AVERAGING_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct LoadController {
     has_several_cores: bool,
+    measures_core_delay: bool,
+    /// Both are moving averages.
+    mean_run_share: f64,
+    mean_wait_share: f64,
     last_reading: ThreadTimes,
     /// Written since `last_reading`.
     row_count: usize,
@@ -43,8 +52,9 @@ struct ThreadTimes {
     thread: ThreadId,
     read_at: Instant,
     run_time: Duration,
-    /// A lightly loaded thread does not read it.
-    contention: Option<Contention>,
+    /// Both are read only if they can have an effect.
+    wait_time: Option<Duration>,
+    ticks: Option<CoreTicks>,
 }
 
 /// Each share is one of `duration`.
@@ -59,9 +69,22 @@ struct Sample {
     row_rate: f64,
 }
 
+impl Sample {
+    const IDLE: Self = Self {
+        duration: SAMPLE_INTERVAL,
+        run_share: 0.0,
+        wait_share: 0.0,
+        idle_share: 1.0,
+        row_rate: 0.0,
+    };
+}
+
 impl LoadController {
-    pub fn new() -> Self {
+    pub fn new(measures_core_delay: bool) -> Self {
         Self {
+            measures_core_delay,
+            mean_run_share: 0.0,
+            mean_wait_share: 0.0,
             has_several_cores: std::thread::available_parallelism().is_ok_and(|n| n.get() > 1),
             last_reading: ThreadTimes::read(),
             row_count: 0,
@@ -84,6 +107,12 @@ impl LoadController {
         self.row_count += row_count;
     }
 
+    /// Returns how scarce cores are for this thread. Unlike the sum of its waits, that does not grow
+    /// with its own load.
+    pub fn compute_core_delay(&self) -> Duration {
+        REFERENCE_WORK.mul_f64(self.mean_wait_share / (self.mean_run_share + RUN_SHARE_OFFSET))
+    }
+
     /// Samples the calling thread, at most once per [`SAMPLE_INTERVAL`].
     pub fn measure_load(&mut self) {
         if self.last_reading.read_at.elapsed() < SAMPLE_INTERVAL {
@@ -97,21 +126,28 @@ impl LoadController {
             return;
         }
         let run_share = (reading.run_time - previous.run_time).div_duration_f64(duration);
-        reading.contention = (row_rate > MIN_ROW_RATE_TO_PACE).then(Contention::read).flatten();
-        let mut sample = Sample { duration, run_share, wait_share: 0.0, idle_share: 1.0, row_rate };
+        let may_pace = row_rate > MIN_ROW_RATE_TO_PACE;
+        reading.wait_time = (may_pace || self.measures_core_delay).then(read_wait_time).flatten();
+        reading.ticks = may_pace.then(CoreTicks::read).flatten();
+        let mut sample = Sample { duration, run_share, row_rate, ..Sample::IDLE };
+        if let Some((new, old)) = reading.wait_time.zip(previous.wait_time) {
+            sample.wait_share = (new - old).div_duration_f64(duration);
+        }
         // The ticks can fall when the allowed cores change.
-        if let Some((new, old)) = reading.contention.zip(previous.contention)
-            && new.total_ticks > old.total_ticks
+        if let Some((new, old)) = reading.ticks.zip(previous.ticks)
+            && new.total_count > old.total_count
         {
-            sample.wait_share = (new.wait_time - old.wait_time).div_duration_f64(duration);
-            sample.idle_share = new.idle_ticks.saturating_sub(old.idle_ticks) as f64
-                / (new.total_ticks - old.total_ticks) as f64;
+            sample.idle_share = new.idle_count.saturating_sub(old.idle_count) as f64
+                / (new.total_count - old.total_count) as f64;
         }
         self.record_sample(sample);
     }
 
     fn record_sample(&mut self, sample: Sample) {
         let Sample { duration, run_share, wait_share, idle_share, row_rate } = sample;
+        let weight = duration.div_duration_f64(CORE_DELAY_AVERAGING_INTERVAL).min(1.0);
+        self.mean_run_share += weight * (run_share - self.mean_run_share);
+        self.mean_wait_share += weight * (wait_share - self.mean_wait_share);
         let min_share =
             if self.needs_dedicated_thread() { MIN_SHARE_WHILE_SPLIT } else { MIN_SHARE_TO_SPLIT };
         self.split_duration = match self.has_several_cores && run_share >= min_share {
@@ -136,7 +172,7 @@ impl ThreadTimes {
     fn read() -> Self {
         let run_time = clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default();
         let thread = std::thread::current().id();
-        Self { thread, read_at: Instant::now(), run_time, contention: None }
+        Self { thread, read_at: Instant::now(), run_time, wait_time: None, ticks: None }
     }
 }
 
@@ -144,13 +180,7 @@ impl ThreadTimes {
 mod tests {
     use super::*;
 
-    const NO_LOAD: Sample = Sample {
-        duration: SAMPLE_INTERVAL,
-        run_share: 0.0,
-        wait_share: 0.0,
-        idle_share: 0.0,
-        row_rate: 0.0,
-    };
+    const NO_LOAD: Sample = Sample { idle_share: 0.0, ..Sample::IDLE };
 
     fn record_samples(load: &mut LoadController, count: usize, sample: Sample) {
         (0..count).for_each(|_| load.record_sample(sample));
@@ -158,7 +188,7 @@ mod tests {
 
     #[test]
     fn steps_keep_their_own_thread_until_a_second_of_light_load() {
-        let mut load = LoadController { has_several_cores: true, ..LoadController::new() };
+        let mut load = LoadController { has_several_cores: true, ..LoadController::new(false) };
         let phases =
             [(50, 0.5, false), (1, 0.6, true), (50, 0.3, true), (9, 0.2, true), (1, 0.2, false)];
         for (count, run_share, expected) in phases {
@@ -171,8 +201,19 @@ mod tests {
     }
 
     #[test]
+    fn core_delay_follows_the_ratio_of_waits_to_run_time() {
+        let mut load = LoadController::new(true);
+        for (run_share, wait_share, expected_ms) in
+            [(0.02, 0.9, 225.0), (0.48, 0.5, 10.0), (0.005, 0.05, 20.0), (0.1, 0.0, 0.0)]
+        {
+            record_samples(&mut load, 100, Sample { run_share, wait_share, ..NO_LOAD });
+            assert_eq!((load.compute_core_delay().as_secs_f64() * 1000.0).round(), expected_ms);
+        }
+    }
+
+    #[test]
     fn steps_are_paced_only_while_many_writes_wait_for_a_core() {
-        let mut load = LoadController::new();
+        let mut load = LoadController::new(false);
         let phases = [
             (50, 0.1, 1e6, 0),
             (50, 0.9, 10_000.0, 0),

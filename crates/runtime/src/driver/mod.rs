@@ -140,8 +140,8 @@ impl<M: Machine> Driver<M> {
             clock,
             network: Network::new(client_key, options.descriptor_budget),
             pause_detector: listener.is_some().then(PauseDetector::start),
+            load: LoadController::new(listener.is_some()),
             listener: listener.transpose()?,
-            load: LoadController::new(),
             placement: Placement::default(),
             requests: Requests::new(),
             worker_pool: WorkerPool::new(),
@@ -319,6 +319,7 @@ impl<M: Machine> Driver<M> {
             self.update_available_bytes();
         }
         self.runner.io_mut().accepts_commands = has_capacity && !self.is_writer_blocked;
+        self.runner.io_mut().delays.core_delay = self.load.compute_core_delay();
         for pause in self.pause_detector.iter().flat_map(PauseDetector::take_pauses) {
             self.runner.io_mut().delays.record_pause(now.monotonic, pause);
         }

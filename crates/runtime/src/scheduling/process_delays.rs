@@ -19,6 +19,9 @@ const SATURATION_RETENTION: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct ProcessDelays {
+    /// What 10 ms of work would now wait for a core. Such waits cause no pause, since the scheduler prefers
+    /// the sleeping thread that measures those.
+    pub core_delay: Duration,
     /// The end and the duration of each, oldest first.
     pauses: VecDeque<(Instant, Duration)>,
     load_peak: (Instant, Duration),

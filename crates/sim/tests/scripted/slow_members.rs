@@ -249,6 +249,25 @@ fn slow_primary_is_replaced_until_it_has_been_healthy() {
 }
 
 #[test]
+fn throttled_home_hub_does_not_return_while_its_followers_are_briefly_slow() {
+    let mut group = Group::start(3);
+    let (pauses, slow_disk) =
+        (Fault::Pauses(20 * MILLISECOND, 100 * MILLISECOND), Fault::SlowDisk(40 * MILLISECOND));
+    group.set_drained(HOME, true);
+    group.set_fault(HOME, pauses, true);
+    (1..6).for_each(|hub| group.set_fault(hub, slow_disk, true));
+    group.measure_longest_wait(5 * SECOND);
+    let view = group.get_view(5);
+    group.set_drained(HOME, false);
+    group.measure_longest_wait(3 * SECOND);
+    assert_eq!(group.get_view(5), view);
+
+    group.set_fault(HOME, pauses, false);
+    group.measure_longest_wait(5 * SECOND);
+    assert_eq!(group.find_primary(5), HOME);
+}
+
+#[test]
 fn primary_is_replaced_although_its_followers_reports_wait_in_its_links() {
     let mut group = Group::start(14);
     let mut reporters = BTreeSet::new();
