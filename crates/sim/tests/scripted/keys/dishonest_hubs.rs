@@ -71,6 +71,10 @@ fn node_rejects_a_revoked_key_at_first_contact_although_its_hub_hides_the_rotati
     let (mut simulation, alice, bob) = start_federation();
     let old_keys = copy_keys(&mut simulation, &alice, ALICE_HUB);
     hide_pushes_of_bobs_hub(&mut simulation);
+    // A near standby's push can precede the offer.
+    for hub in (0..simulation.federation().hubs().len()).filter(|&hub| hub != BOB_HUB) {
+        simulation.add_round_trip(Host::Node(bob.node), Host::Hub(hub), SECOND / 10);
+    }
 
     rotate_for_emergency(&mut simulation, &alice);
     simulation.run_for(5 * SECOND);
