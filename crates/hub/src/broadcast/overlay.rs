@@ -70,19 +70,19 @@ impl Overlay {
     }
 
     /// Queues `publication` for those children of this hub that the origin did not send it to.
-    /// Instead of an unreachable child, it goes to that child's children, over new links.
+    /// It also goes to the children of a stalled or unreachable child, over new links.
     pub fn queue_for_children(&mut self, context: &mut Context, publication: &Publication) {
         let (origin, mut parents) = (publication.bulletin.origin, vec![context.hub_id]);
         while let Some(parent) = parents.pop() {
             for child in Vec::from_iter(self.ring.list_children(origin, parent)) {
                 let index = context.federation.get_index(child);
-                if index.is_none_or(|index| publication.direct_recipients.contains(index)) {
-                    continue;
-                }
-                if !self.is_unreachable(child) {
+                let needs_copy =
+                    index.is_some_and(|index| !publication.direct_recipients.contains(index));
+                if needs_copy && !self.is_unreachable(child) {
                     context.connect_to_hub(child);
                     self.queue_publication(child, publication);
-                } else if self.is_mostly_connected(context) {
+                }
+                if self.is_failing(context, child) && self.is_mostly_connected(context) {
                     context.connect_to_hub(child);
                     parents.push(child);
                 }
@@ -108,9 +108,15 @@ impl Overlay {
         self.queued_publications.entry(hub).or_default().push(publication.clone());
     }
 
+    fn is_failing(&self, context: &Context, hub: HubId) -> bool {
+        self.is_unreachable(hub)
+            || (context.links.get_outbound_link(hub).is_some() && !context.links.is_responsive(hub))
+    }
+
     /// A hub that is cut off would otherwise dial the whole federation.
     fn is_mostly_connected(&self, context: &Context) -> bool {
         let neighbors = self.ring.list_neighbors(context.federation, context.hub_id);
-        2 * neighbors.iter().filter(|&&hub| self.is_unreachable(hub)).count() <= neighbors.len()
+        2 * neighbors.iter().filter(|&&hub| self.is_failing(context, hub)).count()
+            <= neighbors.len()
     }
 }

@@ -75,7 +75,38 @@ fn list_child_distances(distance: usize, hub_count: usize) -> impl Iterator<Item
 
 #[cfg(test)]
 mod tests {
+    use zoweave_protocol::federation::{FederationFile, HubDescriptor, HubLocation};
+    use zoweave_protocol::{SigningKey, Timestamp};
+
     use super::*;
+
+    #[test]
+    fn tree_crosses_between_three_areas_at_most_twice() {
+        let descriptors = (0..250).map(|index: u8| HubDescriptor {
+            name: format!("hub{index}"),
+            id: SigningKey::from_seed([index; 32]).public_key().into(),
+            operator: format!("operator{index}"),
+            address: format!("hub{index}.invalid:7400"),
+            location: HubLocation {
+                area: Some(format!("area{}", index % 3)),
+                ..Default::default()
+            },
+        });
+        let key = SigningKey::from_seed([255; 32]);
+        let file = FederationFile::create_signed(descriptors.collect(), &key, Timestamp(0));
+        let federation = Federation::new(file).unwrap();
+        let ring = Ring::new(&federation);
+        let get_area = |hub| federation.file().get_area(federation.get_hub(hub).unwrap());
+        for origin in federation.hubs() {
+            let mut parents = vec![(origin.id, 0)];
+            while let Some((parent, crossing_count)) = parents.pop() {
+                assert!(crossing_count <= 2);
+                parents.extend(ring.list_children(origin.id, parent).map(|child| {
+                    (child, crossing_count + u32::from(get_area(child) != get_area(parent)))
+                }));
+            }
+        }
+    }
 
     #[test]
     fn tree_reaches_each_hub_once_over_neighbor_links_at_logarithmic_depth() {

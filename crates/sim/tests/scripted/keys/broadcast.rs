@@ -64,6 +64,24 @@ fn rotation_passes_a_dead_a_paused_or_a_dishonest_parent() {
 }
 
 #[test]
+fn tree_bypasses_a_stalled_parent_without_offers() {
+    let (mut simulation, alice, bob) = start_federation();
+    exchange_message(&mut simulation, &alice, &bob);
+    simulation.filter_frames(FrameAction::Drop, |_, _, frame| {
+        matches!(frame, Frame::Broadcast(BroadcastFrame::Offer(_)))
+    });
+    // In the tree of Alice's hub, this hub is the parent of Bob's. Routine rotations use only the tree.
+    simulation.pause_host(Host::Hub(4));
+    simulation.rotate_agent(&alice, RotateRequest::default());
+    simulation.run_for(2 * SECOND);
+    assert_eq!(get_status(&mut simulation, BOB_HUB).stored_bulletin_count, 0);
+
+    simulation.rotate_agent(&alice, RotateRequest::default());
+    simulation.run_for(SECOND / 10);
+    assert_eq!(get_status(&mut simulation, BOB_HUB).stored_bulletin_count, 1);
+}
+
+#[test]
 fn one_cosigner_publishes_for_a_dead_or_dishonest_home_hub() {
     for is_dead in [true, false] {
         let (mut simulation, alice, bob) = start_federation();
