@@ -35,6 +35,8 @@ const MAX_OUTAGE_DELAY: Duration = Duration::from_secs(30);
 const IDLE_TIMEOUT: Duration = Duration::from_mins(5);
 /// A transit hub whose round trip exceeds the target's by more than this is in another area.
 const MAX_DETOUR: Duration = Duration::from_millis(30);
+/// In a larger federation, passive links have fewer keepalives. Both ends must agree, so it is no setting.
+const MAX_DENSE_HUB_COUNT: usize = 129;
 /// Bounds the frames that wait for one dial. Beyond it the dial is reported as failed.
 const MAX_PENDING_BYTES: usize = 32 << 20;
 
@@ -379,7 +381,12 @@ impl Context<'_> {
             LinkRole::Unauthenticated | LinkRole::Node => false,
         };
         if is_passive {
-            self.io.set_liveness(link, Liveness::Passive);
+            // A transit hub closes a tunnel that is idle for longer than a passive link.
+            let is_tunnel = matches!(role, LinkRole::OutboundHub(hub)
+                if self.links.peers[&hub].dialer.route() != Some(Route::Direct));
+            let is_sparse = self.federation.hubs().len() > MAX_DENSE_HUB_COUNT && !is_tunnel;
+            self.io
+                .set_liveness(link, if is_sparse { Liveness::Sparse } else { Liveness::Passive });
         }
         let LinkRole::OutboundHub(hub) = role else { return };
         let peer = &mut self.links.peers[&hub];

@@ -148,6 +148,8 @@ pub enum Liveness {
     /// The dialer sends one per minute, so an unused link costs almost nothing. The link is dropped
     /// when an answer is 20 s overdue.
     Passive,
+    /// As `Passive`, with one keepalive per three minutes. That still keeps a cloud's NAT mapping.
+    Sparse,
 }
 
 /// Valid only within the step that obtained it.

@@ -21,7 +21,7 @@ use super::chunk::Reassembler;
 use super::connector::connect_socket;
 use super::error::ConnectionError;
 use super::handshake::{Origin, establish_session};
-use super::liveness::{KEEPALIVE_INTERVAL, LivenessMonitor};
+use super::liveness::LivenessMonitor;
 use super::queue::{EventQueue, LinkEvent, LinkEventKind, SharedLink};
 use super::tunnel::{Forwarding, splice_sockets};
 use super::{MAX_UNAUTHENTICATED_FRAME_BYTES, tls};
@@ -82,15 +82,14 @@ pub async fn run_link(
 }
 
 /// Consecutive links tick together, so that one wake-up of the process serves them all.
-fn create_keepalive_timer(link: LinkId) -> Interval {
+fn create_keepalive_timer(link: LinkId, period: Duration) -> Interval {
     static FIRST_LINK_OPENED_AT: LazyLock<Instant> = LazyLock::new(Instant::now);
     let group_offset =
         u128::from(link.0 / KEEPALIVE_GROUP_SIZE) * KEEPALIVE_GROUP_SPACING.as_nanos();
     let now = Instant::now();
-    let phase =
-        ((now - *FIRST_LINK_OPENED_AT).as_nanos() + group_offset) % KEEPALIVE_INTERVAL.as_nanos();
-    let first_tick = now + (KEEPALIVE_INTERVAL - Duration::from_nanos(phase as u64));
-    let mut interval = tokio::time::interval_at(first_tick, KEEPALIVE_INTERVAL);
+    let phase = ((now - *FIRST_LINK_OPENED_AT).as_nanos() + group_offset) % period.as_nanos();
+    let first_tick = now + (period - Duration::from_nanos(phase as u64));
+    let mut interval = tokio::time::interval_at(first_tick, period);
     interval.set_missed_tick_behavior(MissedTickBehavior::Skip);
     interval
 }
@@ -147,7 +146,7 @@ impl Connection {
         self.process_plaintext()?;
         self.report_read(false);
 
-        let mut interval = create_keepalive_timer(self.sink.link);
+        let mut interval = create_keepalive_timer(self.sink.link, self.monitor.tick_period());
         while !self.sink.shared.lock().is_closing {
             let forwarding = self.sink.shared.lock().forwarding.take();
             if let Some(forwarding) = forwarding {
@@ -162,6 +161,9 @@ impl Connection {
             if let Some(status) = self.monitor.take_status() {
                 self.sink.push(Lane::Control, LinkEventKind::Status(status), 0);
             }
+            if interval.period() != self.monitor.tick_period() {
+                interval = create_keepalive_timer(self.sink.link, self.monitor.tick_period());
+            }
             let timer = self.monitor.next_timeout().map(tokio::time::sleep_until);
             tokio::select! {
                 () = self.sink.shared.changed.notified() => {}
@@ -170,7 +172,7 @@ impl Connection {
                     result?;
                     self.read_frames()?;
                 }
-                _ = interval.tick() => self.monitor.handle_interval()?,
+                _ = interval.tick() => self.monitor.handle_tick()?,
                 Some(()) = OptionFuture::from(timer) => {
                     // If this thread was busy, the answer may have arrived meanwhile.
                     if may_read {

@@ -16,6 +16,9 @@ use crate::scheduling::RoundTripEstimator;
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// A passive dialer sends one per this many intervals, which also keeps NAT mappings alive.
 pub const PASSIVE_KEEPALIVE_INTERVALS: u32 = 12;
+const SPARSE_KEEPALIVE_INTERVALS: u32 = 3 * PASSIVE_KEEPALIVE_INTERVALS;
+/// An idle end runs only this often per keepalive, since a hub can have 2,000 of them.
+const TICKS_PER_KEEPALIVE: u32 = 3;
 /// Intervals are counted, not timed, so that a pause of this process does not count against a peer.
 pub const MAX_SILENT_INTERVALS: u32 = 4;
 /// How long an acknowledgement waits for a frame that makes it unnecessary.
@@ -23,6 +26,27 @@ const ACK_DELAY: Duration = Duration::from_millis(200);
 /// Added to the measured timeout. It covers [`ACK_DELAY`], and two TCP retransmissions of the same
 /// minimum delay.
 pub const STALL_MARGIN: Duration = ACK_DELAY.saturating_mul(3);
+
+/// What one end of a link does while it is idle, in units of [`KEEPALIVE_INTERVAL`].
+#[derive(Debug, Clone, Copy)]
+pub struct KeepaliveSchedule {
+    pub keepalive_intervals: u32,
+    pub max_silent_intervals: u32,
+    tick_intervals: u32,
+}
+
+impl KeepaliveSchedule {
+    pub fn new(liveness: Liveness, is_stalled: bool) -> Self {
+        let keepalive_intervals = match liveness {
+            Liveness::Passive if !is_stalled => PASSIVE_KEEPALIVE_INTERVALS,
+            Liveness::Sparse if !is_stalled => SPARSE_KEEPALIVE_INTERVALS,
+            _ => 1,
+        };
+        let tick_intervals = keepalive_intervals.div_ceil(TICKS_PER_KEEPALIVE);
+        let max_silent_intervals = (keepalive_intervals + tick_intervals).max(MAX_SILENT_INTERVALS);
+        Self { keepalive_intervals, max_silent_intervals, tick_intervals }
+    }
+}
 
 /// One end of a link. The caller reports its reads and writes, and sends the signals of
 /// [`Self::start_write`] before any chunk.
@@ -61,7 +85,7 @@ impl LivenessMonitor {
     pub fn start_write(&mut self, now: Instant, needs_ack: bool) -> SignalSet {
         let mut signals = std::mem::take(&mut self.unsent_signals);
         // The dialer notices the loss of a reply, and a passive acceptor sends nothing else.
-        let is_reply = self.liveness == Liveness::Passive || self.ack_deadline.is_some();
+        let is_reply = self.liveness != Liveness::Active || self.ack_deadline.is_some();
         if needs_ack && (self.is_dialer || !is_reply) {
             signals.insert(Signal::AckRequest);
         }
@@ -98,9 +122,12 @@ impl LivenessMonitor {
             self.unsent_signals.insert(Signal::Echo);
         }
         if let Some(sent_at) = self.keepalive_sent_at.take_if(|_| signals.contains(Signal::Echo)) {
+            let former_minimum = self.round_trip.minimum();
             self.round_trip.add_sample(now - sent_at);
             self.unconfirmed_large_write_at.take_if(|written_at| *written_at < sent_at);
-            self.has_new_status = true;
+            // A status costs the machine a step.
+            self.has_new_status |=
+                self.liveness == Liveness::Active || self.round_trip.minimum() != former_minimum;
         }
         // Other bytes do not prove to a dialer that its own arrive.
         if !self.is_dialer || signals.contains(Signal::Echo) || signals.contains(Signal::Ack) {
@@ -121,15 +148,20 @@ impl LivenessMonitor {
         }
     }
 
-    /// Runs once per [`KEEPALIVE_INTERVAL`].
-    pub fn handle_interval(&mut self) -> Result<(), ConnectionError> {
-        let is_idle = self.liveness == Liveness::Passive && !self.is_stalled;
-        self.interval_count += 1;
-        if !is_idle || self.interval_count.is_multiple_of(PASSIVE_KEEPALIVE_INTERVALS) {
+    /// Returns the time between two calls of [`Self::handle_tick`].
+    pub fn tick_period(&self) -> Duration {
+        KEEPALIVE_INTERVAL * KeepaliveSchedule::new(self.liveness, self.is_stalled).tick_intervals
+    }
+
+    pub fn handle_tick(&mut self) -> Result<(), ConnectionError> {
+        let schedule = KeepaliveSchedule::new(self.liveness, self.is_stalled);
+        self.interval_count += schedule.tick_intervals;
+        if self.interval_count >= schedule.keepalive_intervals {
+            self.interval_count = 0;
             self.request_echo();
         }
-        let limit = MAX_SILENT_INTERVALS + if is_idle { PASSIVE_KEEPALIVE_INTERVALS } else { 0 };
-        self.silent_interval_count += 1;
+        let limit = schedule.max_silent_intervals;
+        self.silent_interval_count += schedule.tick_intervals;
         if self.silent_interval_count > limit {
             return Err(ConnectionError::IdleTimeout(KEEPALIVE_INTERVAL * limit));
         }
@@ -168,7 +200,7 @@ impl LivenessMonitor {
 
     fn record_stall(&mut self) {
         self.has_new_status |= !std::mem::replace(&mut self.is_stalled, true);
-        if self.liveness == Liveness::Passive {
+        if self.liveness != Liveness::Active {
             self.silent_interval_count = 0;
         }
         self.request_echo();
@@ -244,8 +276,8 @@ mod tests {
                         None => {}
                     }
                     end.handle_timeout(now);
-                    if elapsed.as_millis().is_multiple_of(KEEPALIVE_INTERVAL.as_millis()) {
-                        end.handle_interval()?;
+                    if elapsed.as_millis().is_multiple_of(end.tick_period().as_millis()) {
+                        end.handle_tick()?;
                     }
                     if self.sends_frames[index] || end.has_unsent_signals() {
                         let signals = end.start_write(now, self.sends_frames[index]);
@@ -261,7 +293,7 @@ mod tests {
 
     #[test]
     fn idle_or_slow_link_neither_stalls_nor_closes() {
-        for liveness in [Liveness::Active, Liveness::Passive] {
+        for liveness in [Liveness::Active, Liveness::Passive, Liveness::Sparse] {
             for is_congested in [[false, false], [true, false], [false, true]] {
                 let mut pair = Pair::connect(liveness);
                 (pair.sends_frames, pair.is_congested) = (is_congested, is_congested);
@@ -283,6 +315,15 @@ mod tests {
             (pair.sends_frames[ACCEPTOR], pair.is_blocked[sender]) = (false, false);
             pair.run_for(1).unwrap();
             assert!(matches!(pair.statuses[1..], [(_, LinkStatus::Responsive { .. })]));
+        }
+    }
+
+    #[test]
+    fn passive_link_reports_no_unchanged_status() {
+        for (liveness, expected_count) in [(Liveness::Active, 120), (Liveness::Passive, 0)] {
+            let mut pair = Pair::connect(liveness);
+            pair.run_for(600).unwrap();
+            assert_eq!(pair.statuses.len(), expected_count);
         }
     }
 
@@ -311,8 +352,13 @@ mod tests {
 
     #[test]
     fn passive_link_closes_if_a_proxy_discards_its_bytes() {
-        for (sends_frames, expected_seconds) in [(true, 25), (false, 85)] {
-            let mut pair = Pair::connect(Liveness::Passive);
+        for (liveness, sends_frames, expected_seconds) in [
+            (Liveness::Passive, true, 25),
+            (Liveness::Passive, false, 85),
+            (Liveness::Sparse, true, 25),
+            (Liveness::Sparse, false, 205),
+        ] {
+            let mut pair = Pair::connect(liveness);
             (pair.sends_frames[DIALER], pair.is_blocked) = (sends_frames, [true; 2]);
             pair.run_for(600).unwrap_err();
             assert_eq!((TICK * pair.tick_count).as_secs(), expected_seconds);

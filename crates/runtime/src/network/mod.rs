@@ -32,9 +32,7 @@ use self::error::ConnectionError;
 use self::handshake::Origin;
 pub(crate) use self::listener::LinkListener;
 pub use self::listener::bind_listener;
-pub use self::liveness::{
-    KEEPALIVE_INTERVAL, MAX_SILENT_INTERVALS, PASSIVE_KEEPALIVE_INTERVALS, STALL_MARGIN,
-};
+pub use self::liveness::{KEEPALIVE_INTERVAL, KeepaliveSchedule, STALL_MARGIN};
 use self::queue::{EventQueue, LinkEvent, LinkEventKind, Priority, SharedLink};
 use self::tunnel::{ByteLimiter, Forwarding};
 use crate::descriptors::DescriptorBudget;

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use zoweave_protocol::Instant;
 use zoweave_runtime::LinkId;
 use zoweave_runtime::machine::{LinkStatus, Liveness};
-use zoweave_runtime::network::{MAX_SILENT_INTERVALS, PASSIVE_KEEPALIVE_INTERVALS, STALL_MARGIN};
+use zoweave_runtime::network::{KeepaliveSchedule, STALL_MARGIN};
 
 use super::{Arrival, EndId, EndState, Network, Packet, Timer};
 use crate::Host;
@@ -22,12 +22,9 @@ impl Network {
             let is_silent = is_impaired || peer_state == EndState::Unaccepted;
             end.silent_interval_count = if is_silent { end.silent_interval_count + 1 } else { 0 };
             end.interval_count += 1;
-            let is_idle = end.liveness == Liveness::Passive && !end.is_stalled;
-            let limit =
-                MAX_SILENT_INTERVALS + if is_idle { PASSIVE_KEEPALIVE_INTERVALS } else { 0 };
-            let is_keepalive_due =
-                !is_idle || end.interval_count.is_multiple_of(PASSIVE_KEEPALIVE_INTERVALS);
-            if end.silent_interval_count > limit {
+            let schedule = KeepaliveSchedule::new(end.liveness, end.is_stalled);
+            let is_keepalive_due = end.interval_count.is_multiple_of(schedule.keepalive_intervals);
+            if end.silent_interval_count > schedule.max_silent_intervals {
                 end.is_timed_out = true;
                 self.arrivals.push(Reverse((now, id)));
             } else if is_keepalive_due && is_silent && id.is_dialer() {
@@ -80,7 +77,7 @@ impl Network {
         let is_stalled = self.is_impaired(id);
         let end = self.get_end_mut(id);
         (end.is_stalled, end.has_status_timer, end.is_probing) = (is_stalled, false, false);
-        if end.liveness == Liveness::Passive {
+        if end.liveness != Liveness::Active {
             end.silent_interval_count = 0;
         }
         let round_trip = end.round_trip;
