@@ -162,6 +162,9 @@ impl Broadcast {
             (InboundHub(hub), BroadcastFrame::Compare(ranges)) => {
                 self.reconciler.answer_compare(context, &self.archive, hub, link, &ranges);
             }
+            (InboundHub(hub), BroadcastFrame::CancelOffers) => {
+                self.reconciler.remove_subscriber(hub, link);
+            }
             (InboundHub(_), BroadcastFrame::Fetch(ids)) => {
                 reconciler::answer_fetch(context, &self.archive, link, &ids);
             }

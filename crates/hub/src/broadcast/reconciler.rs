@@ -63,7 +63,8 @@ pub(super) struct Reconciler {
     /// By then, the notices of all keys whose revocation a restore has erased have expired.
     restore_deadline: Option<Instant>,
     /// The hubs that have this hub as their neighbor.
-    subscribers: HashMap<HubId, (LinkId, TokenBucket)>,
+    subscribers: HashMap<HubId, LinkId>,
+    comparison_buckets: HashMap<HubId, TokenBucket>,
     offers: OfferQueues,
 }
 
@@ -143,9 +144,10 @@ impl Reconciler {
         link: LinkId,
         ranges: &[RangeFingerprint],
     ) {
-        let subscriber = self.subscribers.entry(hub).or_insert((link, TokenBucket::default()));
-        subscriber.0 = subscriber.0.max(link);
-        if !subscriber.1.try_take(COMPARE_RATE, context.io.now.monotonic, 1) {
+        let subscribed_link = self.subscribers.entry(hub).or_insert(link);
+        *subscribed_link = link.max(*subscribed_link);
+        let bucket = self.comparison_buckets.entry(hub).or_default();
+        if !bucket.try_take(COMPARE_RATE, context.io.now.monotonic, 1) {
             return context.reject_link(link, COMPARE_RATE.build_error("comparisons"));
         }
         if let Err(error) = LinkError::check_limit("ranges", ranges.len(), MAX_RANGE_COUNT) {
@@ -166,6 +168,12 @@ impl Reconciler {
         context
             .io
             .send_early(link, BroadcastFrame::Compared { is_synchronized: self.is_synchronized });
+    }
+
+    pub fn remove_subscriber(&mut self, hub: HubId, link: LinkId) {
+        if self.subscribers.get(&hub) == Some(&link) {
+            self.subscribers.swap_remove(&hub);
+        }
     }
 
     pub fn handle_offer(&mut self, archive: &Archive, hub: HubId, ids: Vec<BulletinId>) {
@@ -222,7 +230,7 @@ impl Reconciler {
             }
         }
         while let Some((neighbor_class, ids)) = self.offers.pop_due(now) {
-            for (&hub, &(link, _)) in &self.subscribers {
+            for (&hub, &link) in &self.subscribers {
                 let is_distant = overlay.ring.is_distant_neighbor(hub, context.hub_id);
                 if is_distant == (neighbor_class == NeighborClass::Distant) {
                     send_offers(context, link, &ids);
@@ -237,15 +245,16 @@ impl Reconciler {
                     self.synchronization_deadline = Some(now + SYNCHRONIZATION_TIMEOUT);
                 }
                 let unreachable = self.neighbors.keys().filter(|&&hub| overlay.is_unreachable(hub));
-                let lacks_neighbors = 3 * unreachable.count() > self.neighbors.len();
+                // A hub that starts before its neighbors usually learns next that its disk is intact.
+                let lacks_neighbors = 3 * unreachable.count() > self.neighbors.len()
+                    && is_known_restored(&context.io.store);
                 if is_overdue || (lacks_neighbors && self.temporary_neighbors.is_empty()) {
                     self.add_temporary_neighbors(context, archive);
                 }
                 return;
             }
             for hub in std::mem::take(&mut self.temporary_neighbors) {
-                self.reset_neighbor(hub);
-                self.neighbors.shift_remove(&hub);
+                self.remove_neighbor(context, hub);
             }
             if RESTORE_MARK.is_set(&context.io.store) {
                 RESTORE_MARK.clear(&mut context.io.store);
@@ -272,7 +281,10 @@ impl Reconciler {
             return;
         }
         let hubs = overlay.ring.list_neighbors(context.federation, context.hub_id);
-        self.neighbors.retain(|hub, _| hubs.contains(hub));
+        for hub in Vec::from_iter(self.neighbors.keys().copied().filter(|hub| !hubs.contains(hub)))
+        {
+            self.remove_neighbor(context, hub);
+        }
         self.temporary_neighbors.clear();
         for hub in hubs {
             context.keep_hub_connected(hub);
@@ -280,6 +292,14 @@ impl Reconciler {
             self.neighbors.entry(hub).or_default().needs_comparison = true;
         }
         self.is_dirty = true;
+    }
+
+    fn remove_neighbor(&mut self, context: &mut Context, hub: HubId) {
+        self.reset_neighbor(hub);
+        self.neighbors.shift_remove(&hub);
+        if let Some(link) = context.links.get_outbound_link(hub) {
+            context.io.send_early(link, BroadcastFrame::CancelOffers);
+        }
     }
 
     /// Dials all other hubs and compares with them, since the neighbors alone form no majority of a
@@ -306,9 +326,7 @@ impl Reconciler {
         3 * merged_count < 2 * self.neighbors.len()
             && 2 * (merged_count + 1) <= context.federation.hubs().len()
             && now < deadline
-            && (!self.is_disk_checked
-                || RESTORE_MARK.is_set(&context.io.store)
-                || context.io.store.contains(&DETECTED_ROLLBACK, &()))
+            && (!self.is_disk_checked || is_known_restored(&context.io.store))
     }
 
     fn has_merged_enough(&self, overlay: &Overlay, now: Instant) -> bool {
@@ -396,6 +414,10 @@ pub(super) fn answer_fetch(
     });
     let bulletins = split_into_batches(found).take(BATCHES_PER_FETCH).flatten().collect();
     context.io.send_early(link, BroadcastFrame::Fetched { answered_count, bulletins });
+}
+
+fn is_known_restored(store: &Store) -> bool {
+    RESTORE_MARK.is_set(store) || store.contains(&DETECTED_ROLLBACK, &())
 }
 
 fn send_offers(context: &mut Context, link: LinkId, ids: &[BulletinId]) {

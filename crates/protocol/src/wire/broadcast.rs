@@ -51,6 +51,8 @@ pub enum BroadcastFrame {
     Submit(Vec<KeyEvent>),
     /// Answers a `Submit` that the aggregator will not publish completely.
     Declined,
+    /// Hub to hub: send no further offers until the next `Compare`.
+    CancelOffers,
 }
 
 /// A bulletin on its way along the spanning tree.

@@ -83,3 +83,22 @@ fn bandwidth_limit_delays_a_large_message_but_not_a_small_one_of_another_sender(
         assert!(expected_ms.contains(&elapsed.as_millis()), "{elapsed:?}");
     }
 }
+
+#[test]
+fn hubs_that_start_one_by_one_dial_only_a_few_others() {
+    const HUB_COUNT: usize = 140;
+    let options = Options { hub_count: HUB_COUNT, node_hubs: Vec::new(), ..Options::default() };
+    let mut simulation = Simulation::new(options);
+    simulation.timing_mut().sync_latency = Duration::from_millis(1)..=Duration::from_millis(50);
+    for hub in 0..HUB_COUNT {
+        simulation.start_host(Host::Hub(hub));
+        simulation.run_for(Duration::from_millis(100));
+    }
+    simulation.run_for(Duration::from_secs(10));
+
+    for hub in 0..HUB_COUNT {
+        let status = simulation.get_hub_status(hub);
+        assert!(status.broadcast.is_synchronized);
+        assert!(status.peers.len() < 40, "hub {hub} has {} peers", status.peers.len());
+    }
+}

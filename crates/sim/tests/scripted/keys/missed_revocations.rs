@@ -5,7 +5,9 @@ use zoweave_client::types::{
 };
 use zoweave_node::command::IdentityCommand;
 use zoweave_protocol::Frame;
+use zoweave_protocol::bulletin::BulletinContent;
 use zoweave_protocol::federation::FederationChange;
+use zoweave_protocol::wire::BroadcastFrame;
 use zoweave_sim::{FrameAction, Host, Simulation, StopKind};
 
 use super::broadcast::get_status;
@@ -61,6 +63,32 @@ fn restored_hub_in_a_minority_delivers_nothing_even_after_a_restart() {
     simulation.run_for(60 * SECOND);
     let status = get_status(&mut simulation, BOB_HUB);
     assert!(status.is_synchronized && status.stored_bulletin_count > 0);
+}
+
+#[test]
+fn hub_that_has_compared_with_all_others_gets_offers_only_from_its_neighbors() {
+    let mut simulation = restore_in_minority(true);
+    simulation.heal_partitions();
+    simulation.run_for(30 * SECOND);
+    let offer_count = sum_frames(&mut simulation, |receiver, frame| {
+        let is_offer = matches!(frame, Frame::Broadcast(BroadcastFrame::Offer(_)));
+        (is_offer && receiver == Host::Hub(BOB_HUB)).into()
+    });
+    let evidence = build_foreign_evidence(simulation.hub_id(OTHER_HUB), 0);
+    publish_bulletin(
+        &mut simulation,
+        OTHER_HUB,
+        OTHER_HUB + 1,
+        BulletinContent::Evidence(evidence),
+    );
+    simulation.run_for(10 * SECOND);
+
+    let group = simulation.federation().get_group(simulation.hub_id(BOB_HUB)).unwrap();
+    let neighbors = (1..HUB_COUNT).filter(|distance| {
+        let hub = simulation.hub_id((BOB_HUB + distance) % HUB_COUNT);
+        [1, 2, 3, 4, 8].contains(distance) || group.cosigners.contains(&hub)
+    });
+    assert_eq!(offer_count.get(), neighbors.count());
 }
 
 #[test]
