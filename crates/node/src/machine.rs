@@ -7,7 +7,7 @@ use zoweave_runtime::machine::{Input, Io, LinkId, Machine, RequestId};
 
 use crate::agents::{self, AgentCommands};
 use crate::command::{EventsCommand, MonitoringCommand};
-use crate::contacts::AccessReplication;
+use crate::contacts::{self, AccessList, HeldCommands};
 use crate::context::SharedState;
 use crate::directory::Directory;
 use crate::federation::FederationUpdates;
@@ -30,7 +30,8 @@ struct Components {
     links: Links,
     identity: Identity,
     agents: AgentCommands,
-    access: AccessReplication,
+    access: AccessList,
+    held_commands: HeldCommands,
     pins: Pins,
     directory: Directory,
     messaging: Messaging,
@@ -88,6 +89,7 @@ impl Machine for ActiveNode {
             self.components.identity.next_timeout(),
             self.components.agents.next_timeout(),
             self.components.access.next_timeout(),
+            self.components.held_commands.next_timeout(),
             self.components.pins.next_timeout(),
             self.components.directory.next_timeout(),
             self.shared.event_log.next_timeout(),
@@ -104,14 +106,15 @@ impl Machine for ActiveNode {
 
 impl Components {
     fn start(context: &mut Context) -> Self {
-        crate::contacts::prune_recent_aliases(&mut context.io.store);
+        contacts::prune_recent_aliases(&mut context.io.store);
         let mut links = Links::default();
         let mut identity = Identity::start(context, &mut links);
         let services =
             &mut agents::Services { context, links: &mut links, identity: &mut identity };
         Self {
             agents: AgentCommands::start(services),
-            access: AccessReplication::start(context, &identity),
+            access: AccessList::start(context, &identity),
+            held_commands: HeldCommands::new(context.io.now.monotonic),
             links,
             identity,
             pins: Pins::start(context),
@@ -144,7 +147,7 @@ impl Components {
                 let (agents, services) = &mut self.borrow_agents(context);
                 agents.cancel_command(services, request);
                 context.event_log.cancel_poll(request);
-                self.access.held_commands.cancel_command(request);
+                self.held_commands.cancel_command(request);
                 self.pass_to_messaging(context, MessagingInput::CommandCancelled(request));
             }
             Input::Stop => context.emit(Event::StopRequested),
@@ -230,14 +233,17 @@ impl Components {
                 let (agents, services) = &mut self.borrow_agents(context);
                 agents.handle_command(services, request, command);
             }
-            Command::WithToken(call) if self.access.must_hold_command(context, &call) => {
-                self.access.held_commands.hold_command(request, call)
+            Command::WithToken(call)
+                if self.held_commands.must_hold_command(context, &self.access, &call) =>
+            {
+                self.held_commands.hold_command(request, call)
             }
-            Command::WithToken(call) => match self.access.admit_command(context, &call) {
+            Command::WithToken(call) => match contacts::admit_command(context, &self.access, &call)
+            {
                 Ok(unverified_token) => {
                     context.access_rules.unverified_token = unverified_token;
                     context.access_rules.is_call_restricted =
-                        self.access.is_call_restricted(context, &call);
+                        contacts::is_call_restricted(context, &self.access, &call);
                     self.handle_command(context, request, *call.command);
                     context.access_rules.unverified_token = None;
                     context.access_rules.is_call_restricted = false;
@@ -269,7 +275,7 @@ impl Components {
                 self.pass_to_messaging(context, MessagingInput::Files(request, command))
             }
             Command::Contacts(command) => {
-                crate::contacts::handle_command(
+                contacts::handle_command(
                     context,
                     &self.identity,
                     &mut self.access,
@@ -339,7 +345,7 @@ impl Components {
             self.identity.handle_event(context, &mut self.links, &event);
             let (agents, services) = &mut self.borrow_agents(context);
             agents.handle_event(services, &event);
-            self.access.handle_event(&event);
+            self.access.handle_event(context, &self.identity, &event);
             self.pins.handle_event(context, &event);
             self.directory.handle_event(context, &self.identity, &event);
             self.pass_to_messaging(context, MessagingInput::Event(&event));
@@ -349,12 +355,12 @@ impl Components {
 
     fn flush(&mut self, context: &mut Context) {
         self.federation.flush(context);
-        self.access.flush(context, &mut self.links, &mut self.identity);
-        for (request, call) in self.access.release_commands(context) {
+        self.access.flush(context, &self.links, &mut self.identity);
+        for (request, call) in self.held_commands.release_commands(context, &self.access) {
             self.handle_command(context, request, call.into());
             self.dispatch_events(context);
             // The command may have queued a journal write, and a reply that awaits it.
-            self.access.flush(context, &mut self.links, &mut self.identity);
+            self.access.flush(context, &self.links, &mut self.identity);
         }
         self.messaging.flush(context, &self.links, &mut self.identity, &mut self.pins);
         self.directory.flush(context, &self.identity, &mut self.pins);

@@ -14,9 +14,10 @@ const MAX_RULE_COUNT: usize = 100_000;
 const WILDCARD: &str = "*";
 
 /// A recipient and a sender. `None` matches any.
-type Selector = (Option<Name>, Option<AgentId>);
+pub(super) type Selector = (Option<Name>, Option<AgentId>);
 
-const ACCESS_RULES: Table<String, (Selector, Access)> = Table::new(table_ids::ACCESS_RULES);
+pub(super) const ACCESS_RULES: Table<String, (Selector, Access)> =
+    Table::new(table_ids::ACCESS_RULES);
 
 pub(crate) struct AccessRules {
     rules: BTreeMap<Selector, Access>,
@@ -67,10 +68,6 @@ impl AccessRules {
                 None => self.rules.remove(&selector),
             };
         }
-    }
-
-    pub(super) fn iter(&self) -> impl Iterator<Item = (&Selector, &Access)> {
-        self.rules.iter()
     }
 
     pub(crate) fn may_allow_delegates(&self) -> bool {

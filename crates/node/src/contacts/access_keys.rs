@@ -6,7 +6,7 @@ use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::wire::access::AccessKey;
 use zoweave_runtime::Store;
 
-use super::replication::has_entry;
+use super::entries::has_entry;
 use crate::access_journal::{AccessChange, AccessEntry};
 use crate::identity::keys::Keys;
 
@@ -20,6 +20,12 @@ pub(super) struct DerivedKeys {
     pub former_keys: Vec<AccessKey>,
     /// They revoke the replaced secrets, and announce the generation of `current_key` unless that is 0.
     pub entries: Vec<AccessEntry>,
+}
+
+impl From<AccessKey> for DerivedKeys {
+    fn from(current_key: AccessKey) -> Self {
+        Self { current_key, replaced_key: None, former_keys: Vec::new(), entries: Vec::new() }
+    }
 }
 
 /// Returns `None` unless the node's current secret is available. `announcements` may be forged.

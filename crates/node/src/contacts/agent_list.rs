@@ -8,7 +8,7 @@ use zoweave_protocol::key_log::AgentKeys;
 use zoweave_protocol::wire::access::AccessKey;
 use zoweave_runtime::{Store, Table};
 
-use super::replication::has_entry;
+use super::entries::has_entry;
 use crate::access_journal::{AccessChange, AccessEntry};
 use crate::{read_stored_keys, table_ids};
 

@@ -7,6 +7,7 @@ use zoweave_client::types::AccessState;
 use zoweave_protocol::Instant;
 use zoweave_runtime::RequestId;
 
+use super::list_keys::ListKeys;
 use super::logged_lists::LoggedLists;
 use crate::Context;
 use crate::links::Links;
@@ -32,13 +33,12 @@ impl Confirmations {
         self.waiters.push_back(Waiter { request, change_count, deadline });
     }
 
-    /// Unless `is_list_valid`, a restored node would not apply what the groups store.
     pub fn flush(
         &mut self,
         context: &mut Context,
         links: &Links,
+        keys: &ListKeys,
         lists: &LoggedLists,
-        is_list_valid: impl Fn(&Context) -> bool,
     ) {
         while let Some(&Waiter { request, change_count, deadline }) = self.waiters.front() {
             // A restored node may first read any group that has one of its agents.
@@ -49,7 +49,8 @@ impl Confirmations {
             let is_confirmed = match required_links.filter(|links| !links.is_empty()) {
                 None => false,
                 Some(links) if links.iter().all(|&link| lists.is_confirmed(link, change_count)) => {
-                    is_list_valid(context)
+                    // A restored node would not apply the rules of a revoked list.
+                    !keys.has_pending_keys() && !keys.is_list_revoked(&context.io.store)
                 }
                 Some(_) if deadline <= context.io.now.monotonic => false,
                 Some(_) => return,

@@ -12,7 +12,7 @@ use zoweave_protocol::wire::{EarlyFrame, split_into_batches};
 use zoweave_protocol::{Digest, Instant};
 use zoweave_runtime::LinkId;
 
-use super::replication::{format_subject, list_entries};
+use super::entries::{format_subject, list_entries};
 use crate::Context;
 use crate::access_journal::{AccessChange, AccessEntry};
 use crate::links::Links;

@@ -2,14 +2,18 @@
 
 mod access;
 mod access_keys;
+mod access_list;
+mod admission;
 mod agent_list;
 mod confirmations;
-mod foreign_lists;
-mod held_commands;
-mod inherited_key;
+mod entries;
+mod journal_exchanges;
+mod list_keys;
 mod logged_lists;
-mod replication;
-mod token_inventory;
+mod member_reads;
+pub(crate) mod migrations;
+mod pending_rules;
+mod start_up;
 mod unverified_sends;
 
 use std::ops::Bound;
@@ -22,12 +26,14 @@ use zoweave_runtime::store::RestoreMark;
 use zoweave_runtime::{RequestId, Store, Table};
 
 pub(crate) use self::access::AccessRules;
-pub(crate) use self::agent_list::record_recovered_keys;
-pub(crate) use self::inherited_key::MARK_INHERITED_LIST;
-pub(crate) use self::replication::{
-    AccessReplication, build_unverified_token_error, check_token, explain_access_wait, is_restored,
+pub(crate) use self::access_list::AccessList;
+pub(crate) use self::admission::{
+    HeldCommands, admit_command, build_unverified_token_error, explain_access_wait,
+    is_call_restricted,
 };
-pub(crate) use self::token_inventory::REQUEST_TOKEN_INVENTORY;
+pub(crate) use self::agent_list::record_recovered_keys;
+pub(crate) use self::entries::check_token;
+pub(crate) use self::start_up::is_restored;
 pub(crate) use self::unverified_sends::record_unverified_send;
 use crate::command::ContactsCommand;
 use crate::identity::Identity;
@@ -120,7 +126,7 @@ pub fn is_allowed(
 pub(crate) fn handle_command(
     context: &mut Context,
     identity: &Identity,
-    replication: &mut AccessReplication,
+    list: &mut AccessList,
     request: RequestId,
     command: ContactsCommand,
 ) {
@@ -130,12 +136,12 @@ pub(crate) fn handle_command(
         ContactsCommand::List(query) => list_contacts(context, &query).into(),
         ContactsCommand::SetAccessRule(rule) => {
             let result = set_access_rule(context, identity, rule);
-            result.iter().for_each(|rule| replication.record_rule(context, identity, rule.clone()));
-            return replication.reply_after_exchange(request, result.into());
+            result.iter().for_each(|rule| list.record_rule(context, identity, rule.clone()));
+            return list.reply_after_exchange(request, result.into());
         }
-        ContactsCommand::ConfirmAccessState => return replication.confirm_after_exchange(request),
+        ContactsCommand::ConfirmAccessState => return list.confirm_after_exchange(request),
         ContactsCommand::ListAccessRules(query) => {
-            return replication
+            return list
                 .reply_after_exchange(request, context.access_rules.list_rules(&query).into());
         }
     };

@@ -10,11 +10,12 @@ use zoweave_protocol::wire::EarlyFrame;
 use zoweave_protocol::wire::access::{AccessCursor, AccessFrame};
 use zoweave_protocol::{Digest, HubId, Instant};
 use zoweave_runtime::federation::find_last_group;
-use zoweave_runtime::{LinkId, Timers};
+use zoweave_runtime::{LinkId, Store, Timers};
 
-use super::replication::is_restored;
+use super::start_up::is_restored;
+use crate::Context;
 use crate::identity::Identity;
-use crate::{Context, links};
+use crate::links::{self, Links};
 
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Applies instead without a known restore, since nothing then waits for a hub that has failed.
@@ -23,7 +24,7 @@ const BACKGROUND_RETRY_DELAY: Duration = Duration::from_secs(30);
 const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub(super) struct ForeignLists {
+pub(super) struct MemberReads {
     readers: BTreeMap<HubId, ListReader>,
     /// The timeout of a reader's link, or else the time of its next dial.
     timers: Timers<HubId>,
@@ -41,13 +42,13 @@ struct ListReader {
     has_failed: bool,
 }
 
-impl ForeignLists {
-    pub fn add_group(&mut self, context: &Context, home: HubId) {
+impl MemberReads {
+    fn add_group(&mut self, context: &Context, home: HubId) {
         self.add_readers(context, list_members(context, home));
     }
 
     /// After a forced move, only a removed hub's cosigners have the list.
-    pub fn add_invited_groups(&mut self, context: &Context, identity: &Identity) {
+    fn add_invited_groups(&mut self, context: &Context, identity: &Identity) {
         let (federation, invitations) = (&context.federation, identity.keys.secrets.invitations());
         let version = (federation.version(), invitations.len());
         if self.selection_version.replace(version) == Some(version) {
@@ -78,11 +79,12 @@ impl ForeignLists {
         })
     }
 
-    /// Returns a former cosigner that has neither returned its list nor failed.
-    pub fn find_awaited_cosigner(&self) -> Option<HubId> {
-        self.former_cosigners.iter().copied().find(|hub| {
+    /// Returns a former cosigner that has neither returned its list nor failed, if the node is restored.
+    pub fn find_awaited_cosigner(&self, store: &Store) -> Option<HubId> {
+        let hub = self.former_cosigners.iter().copied().find(|hub| {
             self.readers.get(hub).is_some_and(|reader| !reader.is_finished && !reader.has_failed)
-        })
+        });
+        hub.filter(|_| is_restored(store))
     }
 
     fn add_readers(&mut self, context: &Context, members: impl Iterator<Item = HubId>) {
@@ -141,7 +143,17 @@ impl ForeignLists {
         }
     }
 
-    pub fn flush(&mut self, context: &mut Context, list: Digest) {
+    /// Reads `list`. Returns a hub for which a restored node must wait.
+    pub fn flush(
+        &mut self,
+        context: &mut Context,
+        links: &Links,
+        identity: &Identity,
+        list: Digest,
+    ) -> Option<HubId> {
+        self.add_invited_groups(context, identity);
+        let foreign_hubs = &identity.keys.foreign_hubs;
+        foreign_hubs.iter().for_each(|&hub| self.add_group(context, hub));
         let now = context.io.now.monotonic;
         while let Some(hub) = self.timers.pop_due(now) {
             if let Some(link) = self.readers[&hub].link {
@@ -151,6 +163,10 @@ impl ForeignLists {
                 self.request_page(context, hub, list);
             }
         }
+        (foreign_hubs.iter().copied())
+            .find(|&hub| !links.has_invitation(hub) && !self.has_read_group(context, identity, hub))
+            .filter(|_| is_restored(&context.io.store))
+            .or_else(|| self.find_awaited_cosigner(&context.io.store))
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {

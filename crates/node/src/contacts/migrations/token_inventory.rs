@@ -25,7 +25,7 @@ pub(crate) const REQUEST_TOKEN_INVENTORY: Migration = Migration {
 };
 
 #[derive(Default)]
-pub(super) struct TokenInventories {
+pub(in crate::contacts) struct TokenInventories {
     /// By the inventory's creation time.
     inventories: BTreeMap<u64, Inventory>,
     /// The digests of this directory's tokens from before release 0.3.
