@@ -33,6 +33,22 @@ A forced move got the same treatment for nothing: the new group's log has no mar
 A rule applies at once, and a second command waits for the log. So a node that is cut off still blocks a sender. The response's body could not get a field, since the Rust library of 0.3 refuses
 unknown ones. Its status is 202 instead, which all three libraries of 0.3 accept.
 
+## Lists that were never copied
+
+A quarter of the random seeds now add rules, erase the journal at each restore of the node, and require each confirmed rule at the end. Three of the first 3,000 seeds failed, all at a change of the key.
+In seed 417 a node replaced its secret, and was restored before it had written the new list. The next process revoked every former list unread, among them the only one with the rule. Bug 34.3 has the same cause.
+
+A restored or rebuilt node now leaves a former list unrevoked until it has read all lists. If none of them revokes that one, it was never copied, and its entries apply. Three details keep a thief out:
+
+- Only the entries of the node's own invitation count. A backup of the data has no invitation, and the entries from before format 4 count as others'.
+- A revocation is the last entry that a node writes to a list, and former lists follow the current one. So a revoked list's rules are all in its successor.
+- The later generations of a revoked secret are revoked unread, since its thief can announce them.
+
+A thief with the node's own invitation gains in one case: the owner is restored to before both a move and a replacement, has the new secret at its start, and first reads the group that it had left. Under 0.3 that needed the secret to arrive after the start.
+A restored node with a new invitation still ignores such a list.
+
+The other two seeds were rollbacks in place, which [3.6](bugs/3.6-restore-revives-access.md) shows to be undecidable.
+
 ## What became weaker
 
 A dishonest primary can now delete entries at all members, through the log. Under 0.3 it could only omit them from its own answers and its forwarding, while the node also wrote to two cosigners directly.

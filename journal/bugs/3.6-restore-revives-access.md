@@ -52,3 +52,6 @@ contact takes over 3 s, it can also read dead letters and change keys, contacts 
 In history A, the node stops at time T, its hub dies for good, and the operator starts it to run `agent move --without-old-hub` or an emergency
 rotation. In B, the directory is copied at T, the token is reset, the copy comes back without a network, and the token's thief makes the same call. The
 disk, the token and the silence are equal. Refusing both would never end in A, where the call is the only way to reach a hub again.
+
+A node that was rolled back in place, and gets an emergency rotation while it reaches no hub, loses the rules since its backup. In history A, the later entries of its list are its own. In B, the node is intact, and a thief with a copy of
+its directory wrote them, which is why the owner rotates. Its disk and the log are equal in both, and B must not apply them. The simulator exempts that as `RuleLostByUnnoticedRollback`, and no scripted test shows it.

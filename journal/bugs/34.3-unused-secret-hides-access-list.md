@@ -1,6 +1,6 @@
 # 34.3 A `--replace-secret` that reaches no node makes a recovery lose the blocks
 
-State: partly fixed
+State: fixed
 
 ## Found by
 
@@ -21,24 +21,16 @@ list supplies only revoked tokens.
 
 The command contacts the node before it changes the file.
 
-Reading the previous secret's list until a `RevokedSecret` entry appears was rejected. Release 0.2 wrote no such entry, so a rebuilt
-node would apply the rules of a thief with the replaced secret.
+A node with an attached agent ignores the secrets that follow the last one in use. A restored or rebuilt node revokes a former list only once it has read it, and applies its own
+invitation's entries if no list revokes it ([access-state](../access-state.md#lists-that-were-never-copied)). So the thief of a secret that 0.2 replaced, which left no entry, still changes no rule.
 
 ## Tests
 
 `test_block_survives_a_replacement_that_reached_no_node` in `tests/regressions/test_runbook_faults.py`.
 
-Expected to fail: `test_block_survives_a_recovery_with_an_unused_secret` in
+`test_block_survives_a_recovery_with_an_unused_secret` and `test_block_survives_a_recovery_without_an_unused_secret_that_the_node_has_seen` in
 `tests/regressions/test_access_list_faults.py`.
 
 ## Cost
 
 One more call.
-
-## Remaining
-
-If the node refuses a `--replace-secret --secret-file`, or stops between the command's two calls, a node that is emptied or restored and then recovered with that file can lack its blocks.
-If a running node has seen that file, a recovery with the file's earlier copy stores none of the rules, and only withholds the blocked senders' mail.
-
-There was no time to attempt a fix. A rebuilt node revokes the earlier secret's lists at its first link, and only its agents' logs later show that the
-newest secret is unused. It would have to read that secret's latest list then, before it offers any message.

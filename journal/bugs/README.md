@@ -68,7 +68,6 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [33.4](33.4-conflicting-send-blocks-successor.md) A restored sender's conflicting send blocks its stream while that sender is offline
 - [33.6](33.6-expired-import-fails-retry.md) An expired imported claim fails a new message with `retry`
 - [34.1](34.1-returning-hub-signs-revoked-key.md) A hub that is added again signs a revoked key
-- [34.3](34.3-unused-secret-hides-access-list.md) A `--replace-secret` that reaches no node makes a recovery lose the blocks
 - [34.4](34.4-token-revoked-before-upgrade-returns.md) A token that 0.1 revoked works again after a directory's restore
 - [34.6](34.6-envelopes-wait-for-removed-hub.md) Envelopes wait for a removed hub, and block their holder's removal
 - [35.2](35.2-restore-revives-earlier-task-result.md) After a restore, a task shows the result of an earlier task with its key
@@ -323,6 +322,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [33.3](33.3-withdrawal-misses-copy-after-failover.md) A withdrawal replaces no stored copy after a failover of the sender's hub
 - [33.5](33.5-restore-revives-damaged-send.md) A sender's restore delivers a message that had failed as `payload_damaged`
 - [34.2](34.2-forced-move-loses-access-list.md) A restored node's move from a removed hub lifts blocks and revives tokens
+- [34.3](34.3-unused-secret-hides-access-list.md) A `--replace-secret` that reaches no node makes a recovery lose the blocks
 - [34.8](34.8-absent-hub-blocks-removal.md) A stopped hub without running nodes blocks the removal of its cosigners
 - [34.10](34.10-new-cosigner-lacks-access-list.md) A new cosigner lacks the access list of a stopped node
 - [34.11](34.11-node-returns-to-revoked-list.md) A node returns to an access list that it has revoked

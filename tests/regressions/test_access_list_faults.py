@@ -50,11 +50,30 @@ def test_rule_survives_a_secret_file_without_the_unused_secret(cluster):
     assert_rule_returns(node.start(), "allow")
 
 
-@pytest.mark.known_bug("34.3")
-def test_block_survives_a_recovery_with_an_unused_secret(cluster):
+def test_block_survives_a_recovery_without_an_unused_secret_that_the_node_has_seen(cluster):
+    node, _, _, bob = start_pair(cluster)
+    remove_secret(cluster, node)
+    shutil.copy(cluster.directory / "node.secret", cluster.directory / "backup.secret")
+    snapshot = snapshot_directory(node)
+    node.wait_for_state("alice", "attached")
+    append_unused_secret(cluster)
+    node.run_command("agent", "rotate", "alice", *SECRET_OPTIONS)
+    set_rule(node, "block", bob)
+
+    restore_directory(node, snapshot)
+    node.restore_backup(None)
+    node.start().run_command(*RECOVER, "--secret-file", "backup.secret")
+
+    assert_rule_returns(node, "block")
+
+
+@pytest.mark.parametrize("has_rotated", [False, True])
+def test_block_survives_a_recovery_with_an_unused_secret(cluster, has_rotated):
     node, _, _, bob = start_pair(cluster)
     remove_secret(cluster, node)
     snapshot = snapshot_directory(node)
+    if has_rotated:
+        node.run_command(*KEEP_SECRET, *SECRET_OPTIONS)
     set_rule(node, "block", bob)
     append_unused_secret(cluster)
 

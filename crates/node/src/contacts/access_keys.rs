@@ -6,9 +6,9 @@ use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::wire::access::AccessKey;
 use zoweave_runtime::Store;
 
-use super::entries::has_entry;
+use super::entries::{build_revocation, has_entry};
 use crate::access_journal::{AccessChange, AccessEntry};
-use crate::identity::keys::Keys;
+use crate::identity::Identity;
 
 /// What the available rotation secrets imply.
 #[derive(Clone, Serialize, Deserialize)]
@@ -31,10 +31,24 @@ impl From<AccessKey> for DerivedKeys {
 /// Returns `None` unless the node's current secret is available. `announcements` may be forged.
 pub(super) fn derive_keys(
     store: &Store,
-    keys: &mut Keys,
+    identity: &mut Identity,
     announcements: &[AccessEntry],
 ) -> Option<DerivedKeys> {
-    let secrets = keys.list_own_secrets();
+    let is_attached = identity.list_agents().any(|agent| agent.is_attached());
+    let keys = &mut identity.keys;
+    let mut secrets = keys.list_own_secrets();
+    let owner_tags: HashSet<_> = (keys.iter().filter(|agent| !agent.is_permanently_inactive()))
+        .map(|agent| agent.registration().owner_tag)
+        .collect();
+    // A replacement that reached no node leaves an unused secret in its file. Only an attach shows that the
+    // agents' stored logs are current.
+    let is_used = |secret: &RotationSecret| {
+        let owner_tag = secret.derive_owner_tag();
+        owner_tags.contains(&owner_tag) || keys.secrets.revocations.successor == Some(owner_tag)
+    };
+    if let Some(index) = secrets.iter().rposition(is_used).filter(|_| is_attached) {
+        secrets.truncate(index + 1);
+    }
     let newest = secrets.last()?;
     let list_generations = |secret: &RotationSecret| {
         let authentic = (announcements.iter())
@@ -45,16 +59,20 @@ pub(super) fn derive_keys(
         generations
     };
     // A thief with a replaced secret can announce generations that have no `RevokedList` entry.
+    let revoke_generations = |secret, first_generation| {
+        let generations = list_generations(secret)
+            .into_iter()
+            .filter(move |&generation| generation >= first_generation);
+        generations.map(move |generation| {
+            build_revocation(AccessKey::derive_generation(secret, generation).derive_list_id())
+        })
+    };
     if has_entry(store, &build_secret_revocation(newest).change) {
-        let revoke_list = |generation| {
-            let list = AccessKey::derive_generation(newest, generation).derive_list_id();
-            AccessEntry { revision: 0, change: AccessChange::RevokedList(list) }
-        };
         return Some(DerivedKeys {
             current_key: AccessKey::derive(newest),
             replaced_key: None,
             former_keys: Vec::new(),
-            entries: list_generations(newest).into_iter().map(revoke_list).collect(),
+            entries: revoke_generations(newest, 0).collect(),
         });
     }
     let is_revoked = |secret: &&RotationSecret| {
@@ -81,12 +99,15 @@ pub(super) fn derive_keys(
             )
         });
     // Release 0.2 recorded no revocation of a replaced secret.
-    let owner_tags: HashSet<_> = (keys.iter().filter(|agent| !agent.is_permanently_inactive()))
-        .map(|agent| agent.registration().owner_tag)
-        .collect();
     let first_used =
         secrets.iter().position(|secret| owner_tags.contains(&secret.derive_owner_tag()));
     entries.extend(secrets[..first_used.unwrap_or(0)].iter().map(build_secret_revocation));
+    for secret in &secrets[..secrets.len() - 1] {
+        let revocation = build_secret_revocation(secret);
+        if entries.contains(&revocation) || has_entry(store, &revocation.change) {
+            entries.extend(revoke_generations(secret, 1));
+        }
+    }
     entries.extend((generation > 0).then(|| build_announcement(newest, generation)));
     let all_keys = secrets.iter().flat_map(|secret| {
         let generations = list_generations(secret).into_iter();

@@ -21,7 +21,9 @@ use zoweave_runtime::{LinkId, RequestId};
 
 use super::access_keys::DerivedKeys;
 use super::confirmations::Confirmations;
-use super::entries::{describe_loss, get_joined_hub, list_entries, read_entry, store_entry};
+use super::entries::{
+    describe_loss, get_joined_hub, is_revocation, list_entries, read_entry, store_entry,
+};
 use super::journal_exchanges::JournalExchanges;
 use super::list_keys::ListKeys;
 use super::logged_lists::{ListContents, ListRole, LoggedLists};
@@ -151,7 +153,7 @@ impl AccessList {
 
     pub fn next_timeout(&self) -> Option<Instant> {
         let timeouts = [
-            (self.keys.has_pending_keys() && self.start_up.has_read_list()).then(Instant::default),
+            self.keys.is_due(self.start_up.has_read_list()).then(Instant::default),
             self.logged_lists.next_timeout(),
             self.confirmations.next_timeout(),
             self.member_reads.next_timeout(),
@@ -164,13 +166,19 @@ impl AccessList {
     fn change_keys(&mut self, context: &mut Context, identity: &Identity, keys: DerivedKeys) {
         let DerivedKeys { current_key, former_keys, mut entries, .. } = keys;
         // A list's revocation comes first, since the pending rules of any other list are stored.
-        let is_revocation =
-            |entry: &mut AccessEntry| matches!(entry.change, AccessChange::RevokedList(_));
-        self.add_entries(context, identity, entries.extract_if(.., is_revocation).collect());
+        self.add_entries(
+            context,
+            identity,
+            entries.extract_if(.., |entry| is_revocation(entry)).collect(),
+        );
         let store = &mut context.io.store;
         let was_trusted = self.keys.is_list_trusted(store, identity);
-        let (is_changed, revocations) =
-            self.keys.set_keys(store, identity, current_key, former_keys);
+        let (is_changed, revocations) = self.keys.set_keys(
+            store,
+            identity,
+            (current_key, former_keys),
+            self.start_up.has_read_own_groups(),
+        );
         if is_changed {
             context.access_rules.is_awaiting_list |= !was_trusted || is_restored(store);
             self.start_up.restart_read();
@@ -247,7 +255,10 @@ impl AccessList {
     }
 
     fn apply_pending_rules(&mut self, context: &mut Context, identity: &Identity) {
-        if self.pending_rules.is_empty() && !context.access_rules.has_provisional_blocks() {
+        if self.pending_rules.is_empty()
+            && !context.access_rules.has_provisional_blocks()
+            && !self.keys.has_unrevoked_lists()
+        {
             return;
         }
         if self.start_up.has_read_own_groups()
@@ -256,8 +267,13 @@ impl AccessList {
         {
             // A former list's blocks apply until this point, since the current list may repeat them.
             context.access_rules.discard_provisional_blocks();
+            let lists =
+                self.logged_lists.has_read_all_lists().then(|| self.keys.take_unrevoked_lists());
+            let (entries, revocations) = lists.flatten().unwrap_or_default();
+            self.merge_current_list(context, identity, entries);
             let rules = self.pending_rules.take_rules();
             self.merge_hub_entries(context, identity, rules);
+            self.add_entries(context, identity, revocations);
         } else if self.start_up.has_read_own_groups() || !self.start_up.is_awaiting_first_read() {
             self.pending_rules.apply_blocks(context, identity);
         }
@@ -281,25 +297,17 @@ impl AccessList {
         identity: &Identity,
         list: ListContents,
     ) {
-        let ListContents { role, mut entries, is_complete } = list;
-        match role {
+        match list.role {
             ListRole::Current => {
-                self.start_up.record_log_read(context, is_complete);
-                self.merge_current_list(context, identity, entries);
+                self.start_up.record_log_read(context, list.is_complete);
+                self.merge_current_list(context, identity, list.entries);
             }
-            // The node may have left this list before it read it.
-            ListRole::Former if is_restored(&context.io.store) => {
-                entries.retain(|entry| {
-                    matches!(
-                        entry.change,
-                        AccessChange::RevokedToken(_) | AccessChange::RevokedSecret(_)
-                    )
-                });
+            ListRole::Former => {
+                let entries = self.keys.filter_former_list(&context.io.store, list);
                 self.merge_hub_entries(context, identity, entries);
             }
-            ListRole::Former => {}
             ListRole::OfAgent => {
-                let entries = self.keys.finish_agent_list(&mut context.io.store, entries);
+                let entries = self.keys.finish_agent_list(&mut context.io.store, list.entries);
                 self.merge_current_list(context, identity, entries);
             }
         }

@@ -45,6 +45,14 @@ pub(crate) fn check_token(context: &Context, digest: Digest) -> Result<(), ApiEr
     }
 }
 
+pub(super) fn build_revocation(list: Digest) -> AccessEntry {
+    AccessEntry { revision: 0, change: AccessChange::RevokedList(list) }
+}
+
+pub(super) fn is_revocation(entry: &AccessEntry) -> bool {
+    matches!(entry.change, AccessChange::RevokedList(_))
+}
+
 pub(super) fn get_joined_hub(entry: &AccessEntry) -> Option<HubId> {
     let AccessChange::JoinedHub(hub) = entry.change else { return None };
     Some(hub)

@@ -9,8 +9,8 @@ use zoweave_runtime::{Store, Table};
 
 use super::access_keys::{DerivedKeys, derive_keys};
 use super::agent_list::{self, derive_agent_key};
-use super::entries::has_entry;
-use super::logged_lists::ListRole;
+use super::entries::{build_revocation, has_entry, is_revocation};
+use super::logged_lists::{ListContents, ListRole};
 use super::migrations::inherited_key::InheritedKey;
 use super::start_up::is_restored;
 use crate::access_journal::{AccessChange, AccessEntry};
@@ -32,6 +32,11 @@ pub(super) struct ListKeys {
     agent_key: Option<AccessKey>,
     /// All of these keys, by role and list id.
     lists: BTreeMap<(ListRole, Digest), AccessKey>,
+    /// The former lists that the store has not revoked, with the entries that the logs have returned. A
+    /// process whose data is lost may have stopped before it had copied such a list to its successor.
+    unrevoked_lists: BTreeMap<Digest, Vec<AccessEntry>>,
+    /// Whether the store had no key at the start, as that of a rebuilt node.
+    is_store_new: bool,
     inherited_key: InheritedKey,
     /// Whether [`PENDING_KEYS`] has a row.
     has_pending_keys: bool,
@@ -44,10 +49,15 @@ pub(super) struct ListKeys {
 impl ListKeys {
     pub fn load(store: &Store) -> Self {
         let key = store.get(&KEY, &());
+        let former_keys = store.get(&FORMER_KEYS, &()).unwrap_or_default();
         Self {
             is_dirty: key.is_some(),
+            is_store_new: key.is_none(),
             key,
-            former_keys: store.get(&FORMER_KEYS, &()).unwrap_or_default(),
+            unrevoked_lists: list_unrevoked(store, &former_keys)
+                .map(|list| (list, Vec::new()))
+                .collect(),
+            former_keys,
             agent_key: None,
             lists: BTreeMap::new(),
             inherited_key: InheritedKey::load(store),
@@ -70,7 +80,39 @@ impl ListKeys {
 
     /// Whether a list other than the current one may have rules that the store lacks.
     pub fn has_unread_list(&self) -> bool {
-        self.has_pending_keys || self.agent_key.is_some()
+        self.has_pending_keys || self.agent_key.is_some() || self.has_unrevoked_lists()
+    }
+
+    pub fn has_unrevoked_lists(&self) -> bool {
+        !self.unrevoked_lists.is_empty()
+    }
+
+    /// Returns the entries of a former list that apply although a thief may have written them.
+    pub fn filter_former_list(&mut self, store: &Store, list: ListContents) -> Vec<AccessEntry> {
+        let ListContents { id, mut entries, own_entry_count, .. } = list;
+        if let Some(kept_entries) = self.unrevoked_lists.get_mut(&id) {
+            // The thief of a backup has another invitation.
+            let own_entries = entries[..own_entry_count].iter();
+            kept_entries.extend(own_entries.filter(|entry| !is_revocation(entry)).cloned());
+        }
+        // The node may have left this list before it read it.
+        let may_lack_entries = self.may_lack_entries(store);
+        entries.retain(|entry| match entry.change {
+            AccessChange::RevokedList(list) => self.unrevoked_lists.contains_key(&list),
+            AccessChange::RevokedToken(_)
+            | AccessChange::RevokedSecret(_)
+            | AccessChange::KeyGeneration { .. } => may_lack_entries,
+            _ => false,
+        });
+        entries
+    }
+
+    /// Returns the entries of the former lists that no list revokes, and the revocations of those lists.
+    /// Returns `None` while an announcement may yield a further key.
+    pub fn take_unrevoked_lists(&mut self) -> Option<(Vec<AccessEntry>, Vec<AccessEntry>)> {
+        let lists = (!self.is_dirty).then(|| std::mem::take(&mut self.unrevoked_lists))?;
+        let revocations = lists.keys().copied().map(build_revocation).collect();
+        Some((lists.into_values().flatten().collect(), revocations))
     }
 
     pub fn is_list_revoked(&self, store: &Store) -> bool {
@@ -79,6 +121,10 @@ impl ListKeys {
 
     pub fn is_list_trusted(&self, store: &Store, identity: &Identity) -> bool {
         !self.is_list_revoked(store) && self.inherited_key.is_trusted(store, identity)
+    }
+
+    pub fn is_due(&self, has_read_list: bool) -> bool {
+        self.is_dirty || (self.has_pending_keys && has_read_list)
     }
 
     pub fn mark_dirty(&mut self) {
@@ -90,6 +136,7 @@ impl ListKeys {
         match entry.change {
             AccessChange::KeyGeneration { .. } => self.announcements.push(entry.clone()),
             AccessChange::RevokedSecret(_) => {}
+            AccessChange::RevokedList(list) => return drop(self.unrevoked_lists.remove(&list)),
             _ => return,
         }
         self.is_dirty = true;
@@ -121,9 +168,9 @@ impl ListKeys {
         {
             self.inherited_key.start_generation(context, identity);
         }
-        let is_due = std::mem::take(&mut self.is_dirty)
-            | std::mem::take(&mut identity.keys.secrets.may_change_access_key)
-            | (self.has_pending_keys && has_read_list);
+        let is_due = std::mem::take(&mut identity.keys.secrets.may_change_access_key)
+            || self.is_due(has_read_list);
+        self.is_dirty = false;
         let store = &mut context.io.store;
         if is_due || self.agent_key.is_some() {
             self.agent_key = agent_list::load_unread_key(store);
@@ -133,7 +180,7 @@ impl ListKeys {
             return None;
         }
         self.inherited_key.clear_without_secret(store, identity);
-        let derived = derive_keys(store, &mut identity.keys, &self.announcements)
+        let derived = derive_keys(store, identity, &self.announcements)
             .filter(|derived| !self.is_from_outdated_file(store, derived))
             .or_else(|| self.load_pending_keys(store))
             .or_else(|| {
@@ -142,16 +189,18 @@ impl ListKeys {
         self.defer_key_change(store, derived, has_read_list)
     }
 
-    /// Makes `key` the current key. Returns whether it was another, and the revocations of all other lists.
+    /// Makes `key` the current key. Returns whether it was another, and the revocations of the other lists that
+    /// need no read. `has_read_list` concerns the previous key.
     pub fn set_keys(
         &mut self,
         store: &mut Store,
         identity: &Identity,
-        key: AccessKey,
-        mut former_keys: Vec<AccessKey>,
+        (key, mut former_keys): (AccessKey, Vec<AccessKey>),
+        has_read_list: bool,
     ) -> (bool, Vec<AccessEntry>) {
         let list = key.derive_list_id();
         let is_changed = self.get_list_id() != Some(list);
+        let read_list = self.get_list_id().filter(|_| has_read_list);
         let stored_lists = list_ids(&self.former_keys);
         if is_changed {
             store.put(&KEY, &(), &key);
@@ -173,9 +222,19 @@ impl ListKeys {
         }
         self.former_keys = former_keys;
         self.select_lists();
+        let mut earlier_lists = std::mem::take(&mut self.unrevoked_lists);
+        self.unrevoked_lists = list_unrevoked(store, &self.former_keys)
+            .filter(|&list| self.may_lack_entries(store) && Some(list) != read_list)
+            .map(|list| (list, earlier_lists.remove(&list).unwrap_or_default()))
+            .collect();
         let revocations = (lists.into_iter().skip(1))
-            .map(|list| AccessEntry { revision: 0, change: AccessChange::RevokedList(list) });
+            .filter(|list| !self.unrevoked_lists.contains_key(list))
+            .map(build_revocation);
         (is_changed, revocations.collect())
+    }
+
+    fn may_lack_entries(&self, store: &Store) -> bool {
+        self.is_store_new || is_restored(store)
     }
 
     fn get_list_id(&self) -> Option<Digest> {
@@ -242,6 +301,11 @@ impl ListKeys {
             .map(|(role, key)| ((role, key.derive_list_id()), key.clone()))
             .collect();
     }
+}
+
+fn list_unrevoked(store: &Store, keys: &[AccessKey]) -> impl Iterator<Item = Digest> {
+    let lists = keys.iter().map(AccessKey::derive_list_id);
+    lists.filter(|&list| !has_entry(store, &AccessChange::RevokedList(list)))
 }
 
 fn list_ids(keys: &[AccessKey]) -> Vec<Digest> {

@@ -12,7 +12,7 @@ use zoweave_protocol::wire::{EarlyFrame, split_into_batches};
 use zoweave_protocol::{Digest, Instant};
 use zoweave_runtime::LinkId;
 
-use super::entries::{format_subject, list_entries};
+use super::entries::{format_subject, is_revocation, list_entries};
 use crate::Context;
 use crate::access_journal::{AccessChange, AccessEntry};
 use crate::links::Links;
@@ -34,9 +34,12 @@ pub(super) enum ListRole {
 
 /// The result of a read.
 pub(super) struct ListContents {
+    pub id: Digest,
     pub role: ListRole,
     /// Omits most of those that the store has.
     pub entries: Vec<AccessEntry>,
+    /// The link's invitation has written this many of the first `entries`.
+    pub own_entry_count: usize,
     /// Whether the log has [`COMPLETION_MARKER`].
     pub is_complete: bool,
 }
@@ -53,8 +56,9 @@ pub(super) struct LoggedLists {
 struct ListCopy {
     key: AccessKey,
     state: CopyState,
-    /// By slot, so that a write changes few pages.
-    unsent_entries: BTreeMap<Digest, SealedEntry>,
+    /// By slot, so that a write changes few pages. Those with `true` end the trust in another list, and so
+    /// follow the rules from that list.
+    unsent_entries: BTreeMap<(bool, Digest), SealedEntry>,
     /// The latest `change_count` at which the log had all entries.
     confirmed_count: Option<u64>,
     is_complete: bool,
@@ -160,7 +164,7 @@ impl LoggedLists {
             // The marker follows all of those entries.
             if role == ListRole::Current && !copy.is_complete && copy.is_synchronized() {
                 copy.is_complete = true;
-                copy.unsent_entries.insert(COMPLETION_MARKER.slot, COMPLETION_MARKER);
+                copy.unsent_entries.insert((true, COMPLETION_MARKER.slot), COMPLETION_MARKER);
             }
         }
     }
@@ -204,6 +208,12 @@ impl LoggedLists {
 
     pub fn has_read_current_list(&self, link: LinkId) -> bool {
         self.list_current_copies().any(|(copy_link, copy)| copy_link == link && copy.is_read())
+    }
+
+    /// Whether one group has returned every list.
+    pub fn has_read_all_lists(&self) -> bool {
+        self.list_current_copies()
+            .any(|(link, _)| self.copies.iter().all(|(id, copy)| id.0 != link || copy.is_read()))
     }
 
     /// Whether a log has returned the current list without [`COMPLETION_MARKER`], and still needs it.
@@ -258,7 +268,7 @@ impl ListCopy {
 
     fn queue_entry(&mut self, entry: &AccessEntry) {
         let sealed = self.key.seal_entry(&format_subject(&entry.change), entry.revision, entry);
-        self.unsent_entries.insert(sealed.slot, sealed);
+        self.unsent_entries.insert((is_revocation(entry), sealed.slot), sealed);
     }
 
     /// Only `own_entries` count as written, since another invitation can delete its entries again.
@@ -285,16 +295,20 @@ impl ListCopy {
         for rule in omitted_rules {
             let deletion = self.key.build_deletion(&format_subject(&rule.change), rule.revision);
             if logged_revisions.contains_key(&deletion.slot) {
-                self.unsent_entries.insert(deletion.slot, deletion);
+                self.unsent_entries.insert((false, deletion.slot), deletion);
             }
         }
         // Two rules with the revision 0 can differ.
         let is_unknown = |sealed: &SealedEntry| {
             sealed.revision == 0 || stored_revisions.get(&sealed.slot) != Some(&sealed.revision)
         };
-        let entries = own_entries.into_iter().chain(other_entries).filter(is_unknown);
-        let entries = entries.filter_map(|sealed| self.key.open_entry(&sealed)).collect();
-        ListContents { role, entries, is_complete: self.is_complete }
+        let open_entries = |entries: Vec<SealedEntry>| {
+            entries.into_iter().filter(is_unknown).filter_map(|sealed| self.key.open_entry(&sealed))
+        };
+        let mut entries = Vec::from_iter(open_entries(own_entries));
+        let (id, own_entry_count) = (self.key.derive_list_id(), entries.len());
+        entries.extend(open_entries(other_entries));
+        ListContents { id, role, entries, own_entry_count, is_complete: self.is_complete }
     }
 }
 

@@ -434,3 +434,21 @@ fn list_of_many_pages_returns_from_the_log_and_from_the_members() {
         assert_eq!(rules.items.len(), RULE_COUNT + 1);
     }
 }
+
+#[test]
+fn rule_survives_replacements_whose_lists_were_never_written() {
+    let mut simulation = Simulation::start(Options::default());
+    let bob = simulation.create_agent(1, "bob");
+    let backup = simulation.take_backup(NODE).with_restore_mark();
+    simulation.rotate_agent(&bob, RotateRequest::emergency(true));
+    assert!(set_rule(&mut simulation, BLOCK_ALL));
+    simulation.filter_frames(FrameAction::Drop, |_, _, frame| matches!(frame, Frame::Access(_)));
+    for _ in 0..2 {
+        simulation.rotate_agent(&bob, RotateRequest::emergency(true));
+    }
+    simulation.stop_host(NODE, StopKind::Kill);
+    simulation.clear_frame_filter();
+
+    restore_directory(&mut simulation, &backup);
+    assert_eq!(list_rules(&mut simulation, 1), [BLOCK_ALL]);
+}

@@ -19,7 +19,7 @@ pub struct Revocations {
     covered_agents: Option<HashSet<AgentId>>,
     /// Whether each revoked secret was revoked in an emergency.
     secrets: HashMap<OwnerTag, bool>,
-    successor: Option<OwnerTag>,
+    pub successor: Option<OwnerTag>,
     /// See [`JournalEntry::SignedRotation`].
     pub(super) signed_tips: HashMap<AgentId, u32>,
     /// The highest known generation of the newest secret's access key.
