@@ -37,6 +37,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [rounds](rounds.md) | How many cosigning rounds run at once, and how large they are |
 | [signed-records](signed-records.md) | Keeping a cosigner from forging attach records |
 | [superseded-mail](superseded-mail.md) | Reporting the mail that a restored sender has lost |
+| [endorsements](endorsements.md) | Delivering that mail |
 | [catch-up](catch-up.md) | Finding what a restored hub lost, with a digest per bucket |
 | [replica-machines](replica-machines.md) | Power loss and a destroyed machine, with standbys |
 | [key-leak](key-leak.md) | 2,500 emergency rotations a second while their hub is restored |

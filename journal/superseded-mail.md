@@ -12,7 +12,7 @@ lost mail from mail whose new copy is still on its way.
 |---|---|
 | At the message's expiry | Sound, but 24 hours late, and the queue counts the mail until then. Kept as the fallback. |
 | When a newer send arrives without a gap | Sound, but a sender without new mail never causes it. Not built. |
-| Ask the sender | Needs a new receipt and a running sender. Endorsements will be that exchange. Not built. |
+| Ask the sender | Needs a new receipt and a running sender. [Endorsements](endorsements.md) came later, and need no question. |
 | After a timeout, as a final outcome | A slow sender's saved mail would fail. Such a timeout has been undone before ([45.1](bugs/45.1-handle-skips-resealed-updates.md)). |
 | After a timeout, as a dead letter that a later copy withdraws | Chosen. An early report costs an event, and no message. |
 

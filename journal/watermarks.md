@@ -25,6 +25,10 @@ In `limits/hot-agent-backlog-restore` that was 17,081 messages that nobody had c
 - **A missing predecessor is not skipped by a watermark.** The design put the predecessor's timestamp and number into each copy for that. It matters only if a stream stalls for 32,768 claims, its next message
   is still at a hub, and its sender is offline. The message then waits for the sender, as before.
 
+## Result
+
+`limits/hot-agent-backlog-restore` passes: 9 of 85,104 messages end as `outcome_unknown`, and none of the backlog.
+
 ## Cost
 
 A claim grows from 22 to about 41 bytes, and costs one more hash. A send's identity grows by 3 bytes, or 7 with a named queue, in each copy and row.

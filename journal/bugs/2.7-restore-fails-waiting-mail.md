@@ -37,3 +37,4 @@ Watermarks avoid this for one stream, whose claims form a prefix, but not for an
 ## Remaining
 
 After a restore of an agent with over 32,768 claims, waiting mail can fail as `outcome_unknown` if the dropped claims belong to over 32,768 streams, or were out of order in their stream.
+So can a message with an idempotency key whose sender has recovered too, since it may repeat a dropped claim.

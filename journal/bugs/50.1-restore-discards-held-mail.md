@@ -17,7 +17,7 @@ The recovery rotates the key. The recipient rejected each copy under the old one
 
 ## Fix
 
-Such mail becomes unverified dead letters, and leaves the queue's count. [Superseded mail](../superseded-mail.md) has the design.
+The sender endorses the mail that had waited for a second. The rest becomes unverified dead letters, and leaves the queue's count. [Superseded mail](../superseded-mail.md) has the design.
 
 ## Tests
 
@@ -29,4 +29,4 @@ A rejected copy under a superseded key is decrypted and stored. A rotation costs
 
 ## Remaining
 
-The mail is reported, and not delivered. A copy that arrives after a known emergency rotation is still discarded, with only `envelope_rejected`.
+Mail without a [send record](../endorsements.md) is reported, and not delivered.

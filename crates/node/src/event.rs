@@ -68,6 +68,8 @@ pub enum Event {
     AgentRecovered {
         agent: AgentId,
         has_raised_alert: bool,
+        /// Another process was attached with the replaced key.
+        has_clone: bool,
     },
     /// The agent entered `needs_secret`, `conflict`, `duplicitous` or `retired`, and its tasks end.
     AgentBlocked {

@@ -150,7 +150,11 @@ impl Components {
                 self.held_commands.cancel_command(request);
                 self.pass_to_messaging(context, MessagingInput::CommandCancelled(request));
             }
-            Input::Stop => context.emit(Event::StopRequested),
+            Input::Stop => {
+                // Before the agents detach, since the outbox still reports for them.
+                self.pass_to_messaging(context, MessagingInput::Stop);
+                context.emit(Event::StopRequested)
+            }
         }
     }
 

@@ -108,4 +108,7 @@ zoweave_runtime::define_table_ids! {
     FILE_PARTS = 242,
     FILE_REFERENCES = 243,
     DELETED_FILES = 244,
+    IMPORTED_SEND_RECORDS = 245,
+    OUTBOX_LOST_BODIES = 246,
+    OUTBOX_CLONE_FENCES = 247,
 }

@@ -1,6 +1,6 @@
 //! The plaintext of envelopes. The sender's signature covers it, and only the recipient reads it.
 //!
-//! [`crate::EnvelopeHeader::kind`] says whether it is a [`MessageContent`] or a [`ReceiptContent`].
+//! [`crate::EnvelopeHeader::kind`] says whether it is a [`MessageContent`], an [`Endorsement`] or a [`ReceiptContent`].
 
 use std::time::Duration;
 
@@ -77,6 +77,17 @@ enum CopyFields {
         expiry_chain: ExpiryChain,
         is_withdrawn: bool,
     },
+}
+
+/// The BLAKE3 hash of an encoded [`MessageBody`].
+pub type BodyHash = [u8; 32];
+
+/// A copy from a sender that has lost the body in a restore.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Endorsement {
+    pub body_hash: BodyHash,
+    /// Its body is empty.
+    pub content: MessageContent,
 }
 
 /// The part of a message that only applications interpret.
@@ -199,6 +210,8 @@ pub enum Rejection {
     Unreadable,
     #[error("the recipient's inbox is at its limit")]
     InboxLimit,
+    #[error("the recipient lacks the body that the sender has lost")]
+    BodyMissing,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -252,6 +265,11 @@ impl ReceiptContent {
 }
 
 impl MessageBody {
+    pub fn compute_hash(&self) -> BodyHash {
+        let encoding = codec::SplitEncoding::new(self, &self.payload.bytes);
+        blake3::Hasher::new().update(&encoding.head).update(&encoding.tail).finalize().into()
+    }
+
     /// Returns the size that limits count: the payload and the headers.
     pub fn size_bytes(&self) -> u32 {
         (self.payload.bytes.len() + self.headers.size_bytes()) as u32

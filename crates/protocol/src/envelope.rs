@@ -43,6 +43,14 @@ pub enum EnvelopeKind {
     /// Hubs relay these two like messages. See [`crate::file_transfer`].
     FileRequest,
     FileResponse,
+    /// A copy of a message that names its body by a hash. Its own kind keeps it from replacing that body at a hub.
+    Endorsement,
+}
+
+impl EnvelopeKind {
+    pub fn is_message_copy(self) -> bool {
+        matches!(self, Self::Message | Self::Endorsement)
+    }
 }
 
 /// Equal for all copies of one envelope. A hub queues one copy per key.

@@ -23,6 +23,7 @@ pub mod record_proof;
 pub mod register;
 pub mod sealing;
 pub mod send_identity;
+pub mod send_records;
 pub mod session_log;
 pub mod settings;
 pub mod ticket;

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::collections::HashMap;
 use crate::send_identity::SendIdentity;
+use crate::send_records::PageChanges;
 use crate::{AgentId, DecryptionKey, MessageId, Name, StateVersion, Timestamp, codec};
 
 /// The limit for each [`ClaimKind`]. It keeps an entry's claims below 5 MiB, so that it always travels whole.
@@ -147,6 +148,7 @@ pub struct SessionEntry {
     /// [`LoggedClaim::authenticate_delivery`] of the recent claims that a consumer has acknowledged.
     /// Only the primary keeps them, in memory.
     pub deliveries: Vec<LoggedDelivery>,
+    pub send_records: PageChanges,
 }
 
 impl SessionEntry {
@@ -154,6 +156,7 @@ impl SessionEntry {
         self.version = self.version.max(other.version);
         self.claims.extend(other.claims);
         self.deliveries.extend(other.deliveries);
+        self.send_records.merge(other.send_records);
         self.horizon = self.horizon.max(other.horizon);
         self.mail_fence = self.mail_fence.max(other.mail_fence);
     }

@@ -163,6 +163,10 @@ pub enum Observation {
         host: Host,
         header: EnvelopeHeader,
     },
+    /// A hub or an inbox has held the message for a second, while its sender was attached without a fault.
+    MessageWaited {
+        message: MessageIndex,
+    },
     /// A node received a copy that no node has sealed.
     CopyCorrupted {
         sender: AgentId,

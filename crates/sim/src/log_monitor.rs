@@ -64,6 +64,10 @@ pub enum LogFact {
     IncompleteEntrySent {
         agent: AgentId,
     },
+    /// The hub sent a recovered node a complete entry with a watermark.
+    WatermarkSent {
+        agent: AgentId,
+    },
     ReportsReceived(Vec<SessionReport>),
 }
 
@@ -100,8 +104,11 @@ impl LogMonitor {
                     {
                         Some(LogFact::EntryStored { agent, version: *version })
                     }
-                    Verdict::ImportEntry(entry) => (entry.as_deref().is_none_or(is_incomplete))
-                        .then_some(LogFact::IncompleteEntrySent { agent }),
+                    Verdict::ImportEntry(Some(entry)) if !is_incomplete(entry) => {
+                        (entry.claims.iter().any(|claim| claim.kind() == ClaimKind::Watermark))
+                            .then_some(LogFact::WatermarkSent { agent })
+                    }
+                    Verdict::ImportEntry(_) => Some(LogFact::IncompleteEntrySent { agent }),
                     _ => None,
                 })
                 .chain(replies.iter().filter_map(|&LoginReply { agent, ref verdict, .. }| {

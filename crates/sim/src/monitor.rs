@@ -8,7 +8,7 @@ use zoweave_protocol::wire::lookup::AnswerStatus;
 use zoweave_protocol::wire::session::{Intent, LoginReply, NodeState, Verdict};
 use zoweave_protocol::wire::view::{ViewBody, ViewRequest};
 use zoweave_protocol::wire::{GroupFrame, LookupFrame, RelayFrame, SessionFrame, ViewFrame};
-use zoweave_protocol::{AgentId, EnvelopeKind, Frame, HubId, Instant, Notice, Tip};
+use zoweave_protocol::{AgentId, Frame, HubId, Instant, Notice, Tip};
 
 use crate::log_monitor::LogMonitor;
 use crate::lookup_monitor::LookupMonitor;
@@ -128,7 +128,7 @@ impl FrameMonitor {
                 ),
             ) => {
                 let headers = transfers.iter().map(|transfer| &transfer.envelope.header);
-                for header in headers.filter(|header| header.kind == EnvelopeKind::Message) {
+                for header in headers.filter(|header| header.kind.is_message_copy()) {
                     let (sender, id) = (header.sender, header.message_id);
                     record(Observation::MessageTransmitted { node, sender, id });
                 }

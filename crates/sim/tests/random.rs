@@ -6,7 +6,8 @@ use std::ops::Range;
 use zoweave_protocol::mutation::Rule;
 use zoweave_sim::random::{
     FIRST_DELEGATION_SEED, FIRST_DRAIN_SEED, FIRST_EVACUATION_SEED, FIRST_FILE_SEED,
-    FIRST_QUORUM_SEED, FIRST_REPLICA_SEED, FIRST_SCENARIO_SEED, Sweep, SweepReport, run_seed,
+    FIRST_QUORUM_SEED, FIRST_REPLICA_SEED, FIRST_SCENARIO_SEED, FIRST_WAITING_MAIL_SEED, Sweep,
+    SweepReport, run_seed,
 };
 
 fn run_sweep(seeds: Range<u64>, removed_rule: Option<Rule>) -> SweepReport {
@@ -49,6 +50,12 @@ fn promises_hold_while_minorities_are_rolled_back() {
     let report = run_sweep(FIRST_QUORUM_SEED..FIRST_QUORUM_SEED + 200, None);
     assert_eq!(report.failures, []);
     assert_ne!(report.restore_count, 0);
+}
+
+#[test]
+fn promises_hold_while_mail_waits_during_restores() {
+    let seeds = FIRST_WAITING_MAIL_SEED..FIRST_WAITING_MAIL_SEED + 200;
+    assert_eq!(run_sweep(seeds, None).failures, []);
 }
 
 #[test]

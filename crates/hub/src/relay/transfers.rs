@@ -7,7 +7,7 @@ use zoweave_protocol::wire::Lane;
 use zoweave_protocol::wire::relay::{
     Credit, MIN_PROBE_TIMEOUT, Refusal, StreamId, Transfer, TransferAck, TransferAnswer,
 };
-use zoweave_protocol::{Envelope, EnvelopeKey, EnvelopeKind, HubId};
+use zoweave_protocol::{Envelope, EnvelopeKey, HubId};
 use zoweave_runtime::{LinkId, Store};
 
 use super::admission::check_envelope;
@@ -134,10 +134,8 @@ impl Relay {
     ) {
         let now = context.io.now.monotonic;
         let answered = self.transmitter.remove_answered(now, link, acks);
-        let messages = answered
-            .iter()
-            .map(|(entry, _)| entry)
-            .filter(|entry| entry.kind == EnvelopeKind::Message);
+        let messages =
+            answered.iter().map(|(entry, _)| entry).filter(|entry| entry.kind.is_message_copy());
         if let (LinkRole::OutboundHub(peer), Some(entry)) =
             (role, messages.clone().find(|entry| !entry.has_ack_delay))
         {

@@ -7,6 +7,7 @@ use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::feed::SessionSummary;
 use zoweave_protocol::{AgentId, Digest, Timestamp, codec};
 
+use super::send_records::PageSummary;
 use super::stored_logs::StoredHead;
 
 const BUCKET_COUNT: usize = 256;
@@ -20,6 +21,7 @@ pub(super) struct Head {
     pub next_row_number: u64,
     /// At most the expiry in the key of the first claim row.
     pub earliest_expiry: Timestamp,
+    pub pages: PageSummary,
 }
 
 pub(super) struct HeadIndex {

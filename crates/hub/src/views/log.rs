@@ -7,7 +7,9 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::send_records::PageChanges;
 use zoweave_protocol::session_log::{ClaimKind, LoggedClaim, MAX_CLAIM_COUNT, SessionEntry};
 use zoweave_protocol::wire::feed::{
     Batch, BucketFingerprints, EntryKey, EntrySummary, FeedReply, LogEntry, LogRecord, LogState,
@@ -312,7 +314,11 @@ impl SessionLog {
                 EntryKey::Record(key) => self.read_record(&io.store, key).map(LogEntry::Record),
             })?;
             page_length += 1 + match &entry {
-                Some(LogEntry::Session(entry)) => entry.claims.len(),
+                Some(LogEntry::Session(entry)) => {
+                    let page_bytes: u64 =
+                        entry.send_records.pages.iter().map(|page| page.size_bytes()).sum();
+                    entry.claims.len() + page_bytes as usize / size_of::<LoggedClaim>()
+                }
                 Some(LogEntry::Record(record)) => record.value.len() / size_of::<LoggedClaim>(),
                 None => 0,
             };
@@ -422,6 +428,10 @@ impl SessionLog {
             horizon: head.horizon,
             mail_fence,
             deliveries: Vec::new(),
+            send_records: PageChanges {
+                pages: head.pages.read_pages(io, (self.home, agent)),
+                deleted_numbers: Vec::new(),
+            },
         })
     }
 
@@ -431,6 +441,7 @@ impl SessionLog {
         head.summary.version = head.summary.version.max(entry.version);
         head.summary.mail_fence = head.summary.mail_fence.max(entry.mail_fence);
         head.horizon = head.horizon.max(entry.horizon);
+        head.pages.apply_changes(io, (self.home, agent), &entry.send_records);
         let space_limit = self.compute_space_limit(&io.store, head.claim_count, &entry.claims);
         self.write_claims(io, agent, &mut head, &entry.claims);
         let claim_count = head.claim_count as usize;
@@ -515,6 +526,15 @@ impl SessionLog {
             && own.mail_fence <= entry.mail_fence
             && own.horizon <= entry.horizon.max(io.clock.steady_time())
             && own.claims.iter().all(is_retained);
+        if !is_merged {
+            let numbers: HashSet<_> =
+                entry.send_records.pages.iter().map(|page| page.number).collect();
+            let own_numbers = own.send_records.pages.iter().map(|page| page.number);
+            entry
+                .send_records
+                .deleted_numbers
+                .extend(own_numbers.filter(|number| !numbers.contains(number)));
+        }
         if is_extension || is_merged {
             entry.claims.retain(|claim| !own.covers_claim(claim));
         } else {
@@ -530,6 +550,7 @@ impl SessionLog {
         };
         if let Some(mut head) = self.heads.get_head(agent) {
             self.remove_claims(io, agent, &mut head, |_, _| true);
+            head.pages.delete_expired_pages(io, (self.home, agent), Timestamp(u64::MAX));
             self.write_head(io, agent, None);
         }
     }
@@ -540,8 +561,10 @@ impl SessionLog {
         let run_time = io.clock.run_time();
         let expired_until = io.clock.steady_time() - context.config.settings.max_clock_skew;
         while self.next_scan_time <= io.now.monotonic {
-            let is_due =
-                |head: &Head| head.claim_count > 0 && head.earliest_expiry <= expired_until;
+            let is_due = |head: &Head| {
+                (head.claim_count > 0 && head.earliest_expiry <= expired_until)
+                    || head.pages.has_expired_page(expired_until)
+            };
             let Some((agent, mut head, cursor)) = self.heads.find_head(self.scan_cursor, is_due)
             else {
                 self.scan_start = (self.scan_start + EXPIRY_SCAN_INTERVAL).max(io.now.monotonic);
@@ -561,6 +584,7 @@ impl SessionLog {
                 expiry <= expired_until && row.retention_deadline <= run_time
             });
             head.horizon = claims.iter().map(|claim| claim.expires_at).fold(head.horizon, Ord::max);
+            head.pages.delete_expired_pages(io, (self.home, agent), expired_until);
             self.write_head(io, agent, Some(head));
             self.scan_cursor = cursor;
         }

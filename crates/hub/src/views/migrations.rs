@@ -4,7 +4,7 @@
 //! a position. A backup that was running keeps its own too. The first view starts with either.
 
 use zoweave_protocol::session_log::LoggedClaim;
-use zoweave_protocol::wire::feed::{LogState, Position};
+use zoweave_protocol::wire::feed::{LogState, Position, SessionSummary};
 use zoweave_protocol::{AgentId, HubId, StateVersion, Timestamp, View};
 use zoweave_runtime::Table;
 use zoweave_runtime::store::{Account, AccountKind, Migration};
@@ -19,8 +19,7 @@ use crate::table_ids;
 
 /// The number of the view for which the log was installed, and whether its copy was incomplete.
 const OLD_TAGS: Table<HubId, (u64, bool)> = Table::new(table_ids::OLD_SESSION_LOG_TAGS);
-/// Each row ends with whether the entry lacks earlier reports.
-const OLD_HEADS: Table<(HubId, AgentId), (Head, bool)> = Table::new(table_ids::SESSION_LOG_HEADS);
+const OLD_HEADS: Table<(HubId, AgentId), OldHead> = Table::new(table_ids::SESSION_LOG_HEADS);
 const OLD_MISSING_VIEWS: Table<HubId, Option<View>> = Table::new(table_ids::OLD_MISSING_VIEWS);
 const OLD_INSTALLED_LOGS: Table<(HubId, u64), Option<View>> =
     Table::new(table_ids::OLD_INSTALLED_LOGS);
@@ -30,6 +29,8 @@ const OLD_REMOVED_ENTRIES: Table<(HubId, AgentId), (u64, OldEntry)> =
 const OLD_CLAIMS: Table<ClaimKey, (Vec<OldClaim>, Timestamp)> =
     Table::new(table_ids::SESSION_LOG_CLAIMS);
 
+/// The fields of [`Head`] before `pages`, and whether the entry lacks earlier reports.
+type OldHead = (SessionSummary, Timestamp, u32, u64, Timestamp, bool);
 /// The expiry and the digest.
 type OldClaim = (Timestamp, [u8; 16]);
 /// The version, the claims, the horizon, the mail fence and the deliveries.
@@ -75,7 +76,16 @@ pub const DELETE_PARTIAL_ENTRIES: Migration = Migration {
     format_version: 4,
     name: "delete_partial_session_entries",
     run_batch: |batch| {
-        batch.rewrite_rows(&OLD_HEADS, |store, key @ (home, agent), (head, has_gap)| {
+        batch.rewrite_rows(&OLD_HEADS, |store, key @ (home, agent), old| {
+            let (summary, horizon, claim_count, next_row_number, earliest_expiry, has_gap) = old;
+            let head = Head {
+                summary,
+                horizon,
+                claim_count,
+                next_row_number,
+                earliest_expiry,
+                ..Head::default()
+            };
             if !has_gap {
                 return store.put(&HEADS, &key, &head);
             }

@@ -36,6 +36,7 @@ mod replication;
 mod requests;
 mod roles;
 mod rollback_guard;
+mod send_records;
 mod slowness;
 mod stored_logs;
 mod subscribers;
@@ -161,6 +162,7 @@ impl Views {
         let mut entry = member.log.read_entry(context.io, agent).unwrap_or_default();
         entry.merge(member.get_unwritten_entry(agent).cloned().unwrap_or_default());
         entry.normalize_claims();
+        entry.send_records.apply_limits();
         Some(entry)
     }
 

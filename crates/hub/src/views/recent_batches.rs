@@ -70,6 +70,8 @@ fn measure_batch(batch: &Batch) -> usize {
     let claim_bytes = batch.reports.iter().map(|report| {
         measure_claims(&report.entry.claims)
             + size_of_val(report.entry.deliveries.as_slice()) as u64
+            + size_of_val(report.entry.send_records.deleted_numbers.as_slice()) as u64
+            + report.entry.send_records.pages.iter().map(|page| page.size_bytes()).sum::<u64>()
     });
     let record_bytes = batch.records.iter().map(|(_, record)| measure_value(&record.value));
     size_of_val(batch)

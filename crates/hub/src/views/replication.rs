@@ -181,7 +181,11 @@ impl Member {
             Entry::Occupied(entry) => {
                 let merged = entry.into_mut();
                 merged.is_complete |= report.is_complete;
+                let changes_pages = report.entry.send_records != Default::default();
                 merged.entry.merge(report.entry);
+                if changes_pages {
+                    merged.entry.send_records.apply_limits();
+                }
                 if merged.entry.claims.len() > MAX_UNNORMALIZED_CLAIM_COUNT {
                     merged.entry.normalize_claims();
                 }
@@ -304,7 +308,10 @@ impl Member {
         }
         let mut reports: Vec<_> =
             std::mem::take(&mut primary.unwritten_reports).into_values().collect();
-        reports.iter_mut().for_each(|report| report.entry.normalize_claims());
+        for SessionReport { entry, .. } in &mut reports {
+            entry.normalize_claims();
+            entry.send_records.apply_limits();
+        }
         let tag = leadership.view.number;
         if reports.is_empty() && primary.unwritten_records.is_empty() {
             self.log.append_batch(context.io, Batch { tag, ..Batch::default() });

@@ -349,7 +349,7 @@ impl Identity {
                 Ok(()) => self.sessions.schedule(agent),
                 Err(error) => self.cancel_rotation(context, agent, error.clone()),
             },
-            Event::AgentRecovered { agent, has_raised_alert: true } => {
+            Event::AgentRecovered { agent, has_raised_alert: true, .. } => {
                 self.sessions.record_recovery_alert(&mut context.io.store, agent)
             }
             Event::PeerDuplicitous { agent } if self.keys.get(agent).is_some() => {

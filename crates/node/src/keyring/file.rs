@@ -18,6 +18,8 @@ pub const SECRET_FILE_NAME: &str = "rotation.secret";
 pub const JOURNAL_FILE_NAME: &str = "rotation.journal";
 /// The journal's revocations, in the same format. Unlike the other entries, they determine no event.
 pub const REVOCATION_FILE_NAME: &str = "revocation.journal";
+/// The journal's keys of send records, in the same format. The secret yields them again.
+pub const RECORD_KEY_FILE_NAME: &str = "send-records.keys";
 /// The owner tags of the secrets that were taken off the host, in JSON.
 pub const EXPORTED_TAGS_FILE_NAME: &str = "rotation.tags";
 /// One invitation per line, in the order in which the node tries them.
@@ -240,14 +242,21 @@ impl KeyringStorage for FileKeyring {
     }
 
     fn load_journal(&self) -> Result<Vec<JournalEntry>, KeyringError> {
-        Ok([self.read_entries(JOURNAL_FILE_NAME)?, self.read_entries(REVOCATION_FILE_NAME)?]
+        // Damage to that file must not stop rotations.
+        let keys = self.read_entries(RECORD_KEY_FILE_NAME).unwrap_or_default();
+        Ok([self.read_entries(JOURNAL_FILE_NAME)?, self.read_entries(REVOCATION_FILE_NAME)?, keys]
             .concat())
     }
 
     fn append_journal(&self, entries: &[JournalEntry]) -> Result<(), KeyringError> {
-        let (revocations, others) = entries.iter().partition(|entry| entry.is_revocation());
+        let (revocations, others): (_, Vec<_>) =
+            entries.iter().partition(|entry| entry.is_revocation());
+        let (keys, others) = others
+            .into_iter()
+            .partition(|entry| matches!(entry, JournalEntry::SendRecordKey { .. }));
         self.append_entries(REVOCATION_FILE_NAME, revocations)?;
-        self.append_entries(JOURNAL_FILE_NAME, others)
+        self.append_entries(JOURNAL_FILE_NAME, others)?;
+        self.append_entries(RECORD_KEY_FILE_NAME, keys)
     }
 }
 

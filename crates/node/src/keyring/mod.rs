@@ -9,9 +9,12 @@ use std::sync::{Mutex, MutexGuard};
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::delegation::Revocation;
+use zoweave_protocol::send_records::SendRecordKey;
 use zoweave_protocol::{AgentId, HubId, Invitation, OwnerTag, RotationSecret};
 
-pub(crate) use self::file::{EXPORTED_TAGS_FILE_NAME, FALLBACK_FILE_NAME, REVOCATION_FILE_NAME};
+pub(crate) use self::file::{
+    EXPORTED_TAGS_FILE_NAME, FALLBACK_FILE_NAME, RECORD_KEY_FILE_NAME, REVOCATION_FILE_NAME,
+};
 pub use self::file::{
     FileKeyring, JOURNAL_FILE_NAME, SECRET_FILE_NAME, format_secrets, parse_secrets,
 };
@@ -67,6 +70,8 @@ pub enum JournalEntry {
     RevokedAccessKeys { next_generation: u64 },
     /// The node has signed the agent's event `sequence_number`, so no new change may take its position.
     SignedRotation { agent: AgentId, sequence_number: u32 },
+    /// Lets the node write send records while the secret with `owner_tag` is off the host.
+    SendRecordKey { owner_tag: OwnerTag, generation: u64, key: SendRecordKey },
 }
 
 impl JournalEntry {

@@ -26,7 +26,7 @@ use std::collections::BTreeMap;
 use zoweave_client::types::AgentState;
 use zoweave_protocol::wire::relay::{Refusal, TransferAnswer};
 use zoweave_protocol::wire::{Hello, RelayFrame};
-use zoweave_protocol::{AgentId, EnvelopeKind, FailureReason, HubId, Instant};
+use zoweave_protocol::{AgentId, FailureReason, HubId, Instant};
 use zoweave_runtime::{LinkId, RequestId};
 
 use self::files::{FileTransfers, Files};
@@ -76,6 +76,7 @@ pub(crate) enum MessagingInput<'a> {
     Files(RequestId, FilesCommand),
     CommandCancelled(RequestId),
     Event(&'a Event),
+    Stop,
 }
 
 impl Messaging {
@@ -84,7 +85,7 @@ impl Messaging {
         // A response costs a sync and a round trip, so it must have the pages of all that a step receives.
         context.io.budget.mark_urgent(tasks::READ_JOB);
         let pipeline = Pipeline {
-            outbox: Outbox::load(&context.io.store),
+            outbox: Outbox::load(&context.io.store, context.io.now.monotonic),
             inbox: Inbox::load(&context.io.store, context.io.now.monotonic),
             task_commands: TaskCommands::default(),
             file_transfers: FileTransfers::default(),
@@ -131,6 +132,10 @@ impl Messaging {
                 pipeline.task_commands.cancel_command(services, request);
             }
             MessagingInput::Event(event) => pipeline.handle_event(services, event),
+            MessagingInput::Stop => {
+                pipeline.receiver.answers.release_all_answers();
+                pipeline.outbox.handle_stop(services);
+            }
         }
     }
 
@@ -161,7 +166,7 @@ impl Messaging {
         outbox.flush(services, transmitter);
         outbox.track_resealing(services, transmitter, &inbox.receipt_resealing);
         for (key, error) in transmitter.seal_queued(services) {
-            if key.kind == EnvelopeKind::Message {
+            if key.kind.is_message_copy() {
                 outbox.handle_read_error(services, (key.sender, key.message_id), &error);
             } else {
                 for key in services.files.handle_read_error(services.context, key, &error) {
@@ -261,7 +266,7 @@ impl Pipeline {
                 self.inbox.handle_mailbox_barrier(services, link, stream)
             }
             RelayFrame::HubRestarted { hub } => self.outbox.handle_hub_restart(hub),
-            RelayFrame::Bounced { key, refusal } if key.kind == EnvelopeKind::Message => {
+            RelayFrame::Bounced { key, refusal } if key.kind.is_message_copy() => {
                 self.outbox.handle_refusal(services, key, refusal);
             }
             // A bounced receipt is sent again when the message's sender resends.
@@ -286,12 +291,9 @@ impl Pipeline {
                 self.transmitter.discard_unconfirmed(agent);
                 self.outbox.report_failures_again(services, agent);
                 self.outbox.resend_from_agent(agent);
+                self.outbox.begin_adoption(services, agent);
                 self.inbox.handle_attach(services, agent);
                 self.file_transfers.handle_attach(services.files, agent);
-            }
-            Event::StopRequested => {
-                self.receiver.answers.release_all_answers();
-                self.outbox.handle_stop(services);
             }
             Event::AgentKeysAdded { agent } => {
                 self.transmitter.sealing.discard_keys();
@@ -316,7 +318,10 @@ impl Pipeline {
                 let version = services.identity.get_agent(agent).map(Agent::confirmed_version);
                 self.transmitter.release_confirmed(agent, version);
             }
-            Event::AgentRecovered { agent, .. } => {
+            Event::AgentRecovered { agent, has_clone, .. } => {
+                if has_clone {
+                    self.outbox.record_clone_recovery(services, agent);
+                }
                 self.outbox.record_recovery(services, agent);
                 self.end_tasks(services, agent, FailureReason::Restored);
                 self.inbox.handle_recovery(services, agent);

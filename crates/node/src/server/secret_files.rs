@@ -24,7 +24,7 @@ use crate::access_journal;
 use crate::api::{DEFAULT_TOKEN_FILE, FileVersion, NAMED_TOKEN_DIRECTORY, read_file_version};
 use crate::keyring::{
     EXPORTED_TAGS_FILE_NAME, FALLBACK_FILE_NAME, FileKeyring, JOURNAL_FILE_NAME, KeyringStorage,
-    REVOCATION_FILE_NAME, SECRET_FILE_NAME, parse_secrets,
+    RECORD_KEY_FILE_NAME, REVOCATION_FILE_NAME, SECRET_FILE_NAME, parse_secrets,
 };
 use crate::replication::{ReplicaList, SecretStorage};
 
@@ -38,8 +38,8 @@ const WHOLE_FILES: [&str; 6] = [
     DEFAULT_TOKEN_FILE,
 ];
 /// They follow the secrets that they name.
-const JOURNAL_FILES: [&str; 3] =
-    [REVOCATION_FILE_NAME, JOURNAL_FILE_NAME, access_journal::FILE_NAME];
+const JOURNAL_FILES: [&str; 4] =
+    [REVOCATION_FILE_NAME, JOURNAL_FILE_NAME, RECORD_KEY_FILE_NAME, access_journal::FILE_NAME];
 
 #[derive(Debug)]
 pub struct SecretFiles {

@@ -12,6 +12,7 @@ use crate::byte_array::TextFormat::Hex;
 use crate::byte_array::define_byte_array;
 use crate::crypto::Seed;
 use crate::delegation::Revocation;
+use crate::send_records::SendRecordKey;
 use crate::{AgentId, DecryptionKey, Digest, HubId, SigningKey, codec};
 
 /// The secret from which all keys of a node's agents derive.
@@ -112,6 +113,11 @@ impl RotationSecret {
 
     pub fn derive_owner_tag(&self) -> OwnerTag {
         OwnerTag(self.derive_bytes("owner", &()))
+    }
+
+    /// `generation` is that of the access list's key, which an emergency rotation of all agents raises.
+    pub fn derive_send_record_key(&self, generation: u64) -> SendRecordKey {
+        SendRecordKey(Seed(self.derive_bytes("send records", &generation)))
     }
 
     /// Encrypts deterministically, so that a repeated registration is equal to the first.

@@ -15,7 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zoweave_protocol::bulletin::BulletinContent;
 use zoweave_protocol::codec::{self, DecodeError};
-use zoweave_protocol::content::{MessageContent, ReceiptContent};
+use zoweave_protocol::content::{Endorsement, MessageContent, ReceiptContent};
 use zoweave_protocol::file_transfer::FileResponse;
 use zoweave_protocol::sealing::{OpenRequest, Opener, SealRequest, Sealer};
 use zoweave_protocol::{Credentials, DecryptionKey, Frame, Instant, SigningKey};
@@ -94,6 +94,7 @@ define_codec_tests!(
     frame: Frame,
     bulletin_content: BulletinContent,
     credentials: Credentials,
+    endorsement: Endorsement,
     file_response: FileResponse,
     message_content: MessageContent,
     receipt_content: ReceiptContent

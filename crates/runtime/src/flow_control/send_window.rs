@@ -85,7 +85,7 @@ impl<T> SendWindow<T> {
                 has_ack_delay: false,
             },
         );
-        if key.kind == EnvelopeKind::Message {
+        if key.kind.is_message_copy() {
             self.awaited_since.get_or_insert(now);
         }
         tag
@@ -127,9 +127,7 @@ impl<T> SendWindow<T> {
             answered.extend(entries.into_iter().map(|entry| (entry, ack.answer)));
         }
         // The answer to a receipt is delayed on purpose, so it is no sample.
-        if let Some((entry, _)) =
-            answered.iter().find(|(entry, _)| entry.kind == EnvelopeKind::Message)
-        {
+        if let Some((entry, _)) = answered.iter().find(|(entry, _)| entry.kind.is_message_copy()) {
             self.round_trip.add_sample(now.duration_since(entry.sent_at));
         }
         answered

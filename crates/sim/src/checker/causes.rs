@@ -79,7 +79,8 @@ impl Check<'_> for CauseCheck {
                             || model.apply_exemption(
                                 Exemption::EarlierIncompleteEntry,
                                 may_be_below_fence && model.has_incomplete_import(recipient)
-                            ),
+                            )
+                            || may_repeat_dropped_claim(model, message.sender.id, recipient),
                         "{index:?} failed as {reason}, but no process had claimed it"
                     );
                 }
@@ -181,6 +182,7 @@ impl CauseCheck {
             }
             OutcomeUnknown => any_direction(&|_, recipient| {
                 self.may_have_lost_claim(model, recipient, origin_index)
+                    || may_repeat_dropped_claim(model, sender.id, recipient)
             }),
             // A retired agent's hub can leave the federation, and its log with it.
             UnknownRecipient => check_peer(model, message.recipient, |agent| {
@@ -287,4 +289,13 @@ impl CauseCheck {
 fn check_peer(model: &Model, peer: Option<AgentId>, condition: impl Fn(AgentId) -> bool) -> bool {
     peer.is_some_and(condition)
         || model.apply_exemption(Exemption::UnidentifiedPeer, peer.is_none())
+}
+
+/// Each simulated message has an idempotency key.
+fn may_repeat_dropped_claim(model: &Model, sender: AgentId, recipient: AgentId) -> bool {
+    model.apply_exemption(
+        Exemption::RepetitionBelowWatermark,
+        model.may_have_recovered(sender)
+            && model.log.agents_with_imported_watermarks.contains(&recipient),
+    )
 }

@@ -32,6 +32,8 @@ pub enum Exemption {
     IncompleteEntry,
     /// Bug 2.11: that recovery preceded the message or its task.
     EarlierIncompleteEntry,
+    /// Bug 2.7: a recovered sender may have repeated a key whose claim a watermark has replaced.
+    RepetitionBelowWatermark,
     /// Bug 19.3: a crashed sender recovers with such an entry, and fails an untransmitted message.
     PossiblyLostCancellation,
     /// A group does not wait for the session log of a hub that has left it.
@@ -78,6 +80,8 @@ pub enum Exemption {
     RuleLostByMajority,
     /// Bug 3.6: a node that was rolled back in place may change its key before it has read its list.
     RuleLostByUnnoticedRollback,
+    /// An emergency rotation or a clone followed the send record of a message that had waited.
+    RevokedSendRecord,
     /// The history lacks the faults of links and disks that explain a health alert.
     UncheckedHealthAlert,
 }

@@ -85,7 +85,12 @@ impl Simulation {
     }
 
     /// Whether a message that its sender has lost needs no dead letter.
-    fn is_accounted_for(&self, model: &Model, index: MessageIndex, recipient: AgentId) -> bool {
+    pub(super) fn is_accounted_for(
+        &self,
+        model: &Model,
+        index: MessageIndex,
+        recipient: AgentId,
+    ) -> bool {
         let message @ &Message { sender, id, creation_index, .. } =
             model.messages.get_message(index);
         let (mut node_copy, mut hub_copy, mut has_hub_fault) = (None, None, false);

@@ -21,6 +21,7 @@ pub(super) struct LogModel {
     unconfirmed_versions: BTreeMap<AgentId, StateVersion>,
     /// When each recovered agent last got no entry, or one with dropped claims.
     incomplete_imports: BTreeMap<AgentId, usize>,
+    pub agents_with_imported_watermarks: BTreeSet<AgentId>,
     /// For each agent, the stated limit that explains its latest verdict `Unconfirmed`.
     explained_losses: BTreeMap<AgentId, Option<EntryLossCause>>,
     claim_digests: BTreeSet<[u8; 16]>,
@@ -290,6 +291,9 @@ impl LogModel {
                 }
             }
             LogFact::VersionsConfirmed { .. } => {}
+            LogFact::WatermarkSent { agent } => {
+                _ = self.agents_with_imported_watermarks.insert(agent)
+            }
             LogFact::IncompleteEntrySent { agent } => {
                 _ = self.incomplete_imports.insert(agent, index)
             }

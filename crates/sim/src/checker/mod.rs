@@ -22,6 +22,7 @@ mod restores;
 mod senders;
 mod tasks;
 mod view_invariants;
+mod waiting_mail;
 
 use std::fmt;
 
@@ -100,6 +101,7 @@ pub(crate) fn check_records<'a>(
         (Property::P2, &mut delegations::DelegationCheck::default()),
         (Property::P3, &mut restores::RestoreCheck::default()),
         (Property::P4, &mut messages::MessageCheck::default()),
+        (Property::P4, &mut waiting_mail::WaitingOrderCheck::default()),
         (Property::P4, &mut causes::CauseCheck::default()),
         (Property::P4, &mut tasks::TaskCheck::default()),
         (Property::P5, &mut duplicity::DuplicityCheck::default()),

@@ -117,7 +117,8 @@ impl Driver {
     fn check_held_mail(&mut self) -> Result<(), String> {
         let mut agents = self.agents.clone();
         agents.retain(|agent| !self.is_frozen(agent));
-        self.simulation.check_held_mail(&agents)
+        self.simulation.check_held_mail(&agents)?;
+        self.simulation.check_waiting_mail(&agents)
     }
 
     fn check_deadlines(&mut self) -> Result<(), String> {
@@ -398,7 +399,7 @@ impl Driver {
         Ok(())
     }
 
-    fn find_agent_info(&mut self, agent: &Agent) -> Option<AgentInfo> {
+    pub(super) fn find_agent_info(&mut self, agent: &Agent) -> Option<AgentInfo> {
         let command = IdentityCommand::Get { agent: agent.name.clone() };
         self.simulation.call_node::<Reply>(agent.node, command).try_into().ok()
     }

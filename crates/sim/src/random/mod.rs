@@ -21,6 +21,7 @@ mod replica_faults;
 mod scenarios;
 mod sweep;
 mod view_faults;
+mod waiting_mail;
 mod workload;
 
 use std::collections::BTreeMap;
@@ -44,7 +45,7 @@ use self::profile::{Action, Profile, Trigger, Wait};
 use self::scenarios::Scenario;
 pub use self::scenarios::{
     FIRST_DELEGATION_SEED, FIRST_DRAIN_SEED, FIRST_EVACUATION_SEED, FIRST_FILE_SEED,
-    FIRST_QUORUM_SEED, FIRST_REPLICA_SEED, FIRST_SCENARIO_SEED,
+    FIRST_QUORUM_SEED, FIRST_REPLICA_SEED, FIRST_SCENARIO_SEED, FIRST_WAITING_MAIL_SEED,
 };
 pub use self::sweep::{Sweep, SweepReport};
 use crate::checker::{Model, Property, Violation, check_records};

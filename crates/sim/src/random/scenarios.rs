@@ -17,6 +17,8 @@ use crate::{ConsumerMode, Host, MessageRequest, Observation, Options, Simulation
 
 /// The seeds from this one on take the scenarios in turn.
 pub const FIRST_SCENARIO_SEED: u64 = 1_000_000_000_000;
+/// The seeds from this one on take [`Scenario::WaitingMail`].
+pub const FIRST_WAITING_MAIL_SEED: u64 = 3 * FIRST_SCENARIO_SEED / 2;
 /// The seeds from this one on take [`Scenario::Quorum`].
 pub const FIRST_QUORUM_SEED: u64 = 2 * FIRST_SCENARIO_SEED;
 /// The seeds from this one on take no scenario, and drain hubs.
@@ -55,6 +57,8 @@ pub(super) enum Scenario {
     Refusals,
     /// Senders that are restored while a hub or an inbox holds their mail.
     HeldMail,
+    /// Restores of senders whose mail has waited for a second, and of recipients whose entries are full.
+    WaitingMail,
     /// Rollbacks of a minority around installs, copies and view changes.
     Quorum,
     /// Nodes with standbys, of which one always keeps its disk.
@@ -98,6 +102,8 @@ impl Scenario {
             return None;
         } else if seed >= FIRST_QUORUM_SEED {
             return Some(Self::Quorum);
+        } else if seed >= FIRST_WAITING_MAIL_SEED {
+            return Some(Self::WaitingMail);
         }
         Some(Self::ALL[(seed.checked_sub(FIRST_SCENARIO_SEED)? % Self::ALL.len() as u64) as usize])
     }
@@ -147,6 +153,12 @@ impl Scenario {
                 open_task 40, update_task 40, rotate_routinely 50, rotate_in_emergency 15, stop_node 60,
                 undo_restore 30, restore_node 30, move_agent 20, force_failover 30, exhaust_attempts 20
             ),
+            Self::WaitingMail => list_actions!(
+                restore_sender_of_waiting_mail 100, restore_busy_recipient 15, send_message 70, cancel_message 30,
+                repeat_key 30, open_task 30, rotate_routinely 40, rotate_in_emergency 10, replace_secret_routinely 15,
+                stop_node 60, undo_restore 20, restore_node 30, restore_hub 25, move_agent 20, force_failover 30,
+                cut_links 30, delay_frames 30, wait_for_resealing 30, clone_node 5
+            ),
             Self::Replicas => list_actions!(
                 send_message 100, wait_for_takeover 100, open_task 60, update_task 60, stop_replica 80,
                 stop_all_replicas 30, pause_replica 50, partition_replica 50, cut_replica_links 30,
@@ -195,7 +207,11 @@ impl Scenario {
                 options.hub_count = options.hub_count.max(6);
                 overrides.notice_ttl = Some(2 * SHORT_TTL);
             }
-            Self::ReusedKeys | Self::Refusals | Self::HeldMail | Self::Replicas => {}
+            Self::ReusedKeys
+            | Self::Refusals
+            | Self::HeldMail
+            | Self::WaitingMail
+            | Self::Replicas => {}
         }
         options.settings = Settings::new(overrides).expect("the overrides are within their limits");
     }

@@ -285,7 +285,7 @@ impl Keys {
 
     /// Makes this step the recovery commit. The caller stores the rotation to the fence in it too.
     pub fn commit_recovery(&mut self, context: &mut Context, id: AgentId) {
-        let Some(&Recovery { cause, .. }) = self[id].recovery() else { return };
+        let Some(&Recovery { cause, contested_at, .. }) = self[id].recovery() else { return };
         record_recovery(&mut context.io.store, id, self[id].is_known_stale());
         self.adopt_later_events(context, id);
         let controller = &mut self[id];
@@ -293,7 +293,8 @@ impl Keys {
         controller.stored.fence = controller.tip().sequence_number + 1;
         controller.save(&mut context.io.store);
         let has_raised_alert = controller.report_recovery(context, cause);
-        context.emit(Event::AgentRecovered { agent: id, has_raised_alert });
+        let has_clone = cause == RecoveryCause::Clone || contested_at.is_some();
+        context.emit(Event::AgentRecovered { agent: id, has_raised_alert, has_clone });
     }
 
     /// Ends a recovery whose later events retire the agent.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use zoweave_client::types::{ApiError, ErrorCode};
 use zoweave_protocol::collections::{HashMap, HashSet};
+use zoweave_protocol::send_records::SendRecordKey;
 use zoweave_protocol::{AgentId, Federation, HubId, Invitation, OwnerTag, RotationSecret, Tip};
 use zoweave_runtime::RequestId;
 
@@ -39,6 +40,8 @@ pub struct Secrets {
     /// Set by a supplied secret or a revocation, until the access key has been derived again.
     pub may_change_access_key: bool,
     pub revocations: Revocations,
+    /// The latest known generation of each secret's key for send records.
+    send_record_keys: HashMap<OwnerTag, (u64, SendRecordKey)>,
     invitations: Vec<Invitation>,
     /// The configured invitation, until the first move records it.
     unrecorded_invitation: Option<Invitation>,
@@ -70,6 +73,7 @@ impl Secrets {
             superseded_tags: HashSet::default(),
             may_change_access_key: false,
             revocations: Revocations::default(),
+            send_record_keys: HashMap::default(),
             invitations: Vec::new(),
             unrecorded_invitation: None,
             default_hubs: Vec::new(),
@@ -166,6 +170,7 @@ impl Secrets {
 
     /// Ends a step: advances the writes, and erases the stored secrets from memory.
     pub fn flush(&mut self, context: &mut Context) {
+        self.derive_send_record_keys();
         self.loaded = None;
         let Some((batch, result)) = self.writer.flush(context, &self.storage) else {
             return;
@@ -294,6 +299,26 @@ impl Secrets {
         self.list_secrets().find(|secret| secret.derive_owner_tag() == tag).cloned()
     }
 
+    fn get_send_record_key(&self, tag: OwnerTag) -> Option<&SendRecordKey> {
+        let (generation, key) = self.send_record_keys.get(&tag)?;
+        (*generation >= self.revocations.access_generation).then_some(key)
+    }
+
+    /// Stores the current key of each newest secret that is in memory, before an operator can remove that.
+    fn derive_send_record_keys(&mut self) {
+        let generation = self.revocations.access_generation;
+        let lists = self.loaded.iter().flatten().chain(self.supplied.values());
+        for secret in Vec::from_iter(lists.filter_map(|secrets| secrets.last().cloned())) {
+            let owner_tag = secret.derive_owner_tag();
+            if self.get_send_record_key(owner_tag).is_none() && self.journal_error.is_none() {
+                let key = secret.derive_send_record_key(generation);
+                self.send_record_keys.insert(owner_tag, (generation, key.clone()));
+                let entry = JournalEntry::SendRecordKey { owner_tag, generation, key };
+                self.record_entries(WriteOwner::Background, vec![entry]);
+            }
+        }
+    }
+
     fn load_secrets(&mut self) {
         let load = || self.storage.load_secrets().map_err(|error| error.to_string());
         self.loaded.get_or_insert_with(load);
@@ -323,6 +348,15 @@ impl Secrets {
                     self.invitations.push(invitation.clone())
                 }
                 JournalEntry::DefaultHub(hub) => self.default_hubs.push(hub),
+                JournalEntry::SendRecordKey { owner_tag, generation, ref key } => {
+                    if self
+                        .send_record_keys
+                        .get(&owner_tag)
+                        .is_none_or(|(known, _)| *known < generation)
+                    {
+                        self.send_record_keys.insert(owner_tag, (generation, key.clone()));
+                    }
+                }
                 JournalEntry::RevokedSecrets { .. }
                 | JournalEntry::RevokedKeys { .. }
                 | JournalEntry::RevokedAccessKeys { .. }
@@ -334,6 +368,16 @@ impl Secrets {
 }
 
 impl Keys {
+    /// Returns `None` if the agent's secret has not been available since its key's generation began.
+    pub fn find_send_record_key(&mut self, id: AgentId) -> Option<SendRecordKey> {
+        let tag = self.get(id)?.registration().owner_tag;
+        if self.secrets.get_send_record_key(tag).is_none() {
+            self.secrets.load_secrets();
+            self.secrets.derive_send_record_keys();
+        }
+        self.secrets.get_send_record_key(tag).cloned()
+    }
+
     /// Lists the tags of the secrets that the agents and the journal name, with repetitions.
     pub fn list_owner_tags(&self) -> impl Iterator<Item = OwnerTag> {
         let registered = self.iter().map(|controller| controller.registration().owner_tag);

@@ -16,6 +16,7 @@ use zoweave_runtime::store::Migration;
 use zoweave_runtime::{Io, Store, Table};
 
 use super::Sessions;
+use super::send_records::store_imported_pages;
 use crate::identity::keys::{AGENTS, Controller};
 use crate::{Context, Reply, table_ids};
 
@@ -262,6 +263,7 @@ impl Sessions {
         entry.merge(self.take_imported_entry(io, id));
         entry.normalize_claims();
         entry.deliveries.sort_unstable();
+        store_imported_pages(&mut io.store, id, &entry.send_records.pages);
         // Only the key that this recovery has replaced counts, since an earlier one may be stolen.
         let delivery_key = (self.describe_state(controller).is_recovering)
             .then(|| controller.get_decryption_key(&io.store, fence - 1))
@@ -330,7 +332,7 @@ impl Sessions {
             },
         );
         let (version, claims) = (self[id].version, claims.collect());
-        SessionEntry { version, claims, horizon, mail_fence, deliveries: Vec::new() }
+        SessionEntry { version, claims, horizon, mail_fence, ..SessionEntry::default() }
     }
 
     /// Returns false if the step's budget ends first.

@@ -8,6 +8,7 @@ mod login;
 mod notices;
 mod reattachment;
 mod resumes;
+mod send_records;
 mod session;
 mod versions;
 
@@ -57,6 +58,8 @@ pub struct Sessions {
     refusal_log: Coalescer,
     /// The agents whose version has advanced since their last report.
     unsent_reports: HashMap<AgentId, SessionReport>,
+    /// The numbers of the obsolete pages of send records, which each agent's next report deletes.
+    unreported_deletions: HashMap<AgentId, Vec<u64>>,
     /// The whole entries that the session log lacks, or `None` while the inbox collects the claims.
     collected_entries: HashMap<AgentId, Option<SessionEntry>>,
     /// The agents that have recovered.

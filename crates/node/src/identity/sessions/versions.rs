@@ -118,8 +118,10 @@ impl Sessions {
     pub fn report_versions(&mut self, context: &mut Context) {
         let mut batches = LinkBatches::default();
         let is_ready = |id: &AgentId, _: &mut _| !self.collected_entries.contains_key(id);
-        for (id, report) in self.unsent_reports.extract_if(.., is_ready) {
+        for (id, mut report) in self.unsent_reports.extract_if(.., is_ready) {
             if let Some(attachment) = self.sessions[&id].attachment() {
+                report.entry.send_records.deleted_numbers =
+                    self.unreported_deletions.swap_remove(&id).unwrap_or_default();
                 batches.push(attachment.link, report);
             }
         }

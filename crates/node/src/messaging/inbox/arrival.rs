@@ -107,7 +107,7 @@ impl Recorder<'_> {
             (_, _, Some(earlier))
                 if earlier.is_claimed() || earlier.dead_letter_reason.is_some() =>
             {
-                return Some(build_limit_rejection(&accepted));
+                return Some(build_rejection(&accepted, Rejection::InboxLimit));
             }
             (_, _, Some(earlier)) => {
                 self.backlog.fail_message(services, key, earlier, FailureReason::Expired);
@@ -207,6 +207,9 @@ impl Recorder<'_> {
         } else {
             find_arrival_failure(services, key, &accepted)
         };
+        if reason.is_none() && accepted.is_body_missing {
+            return Some(build_rejection(&accepted, Rejection::BodyMissing));
+        }
         let exceeds_limit = match reason {
             Some(FailureReason::OutcomeUnknown) => exceeds_finished_share(
                 services,
@@ -221,7 +224,7 @@ impl Recorder<'_> {
             }
         };
         if exceeds_limit {
-            return Some(build_limit_rejection(&accepted));
+            return Some(build_rejection(&accepted, Rejection::InboxLimit));
         }
         let mut send = RecordedSend::new(accepted.content.send, accepted.header.expires_at);
         if let Some(finished) = expired_record {
@@ -231,7 +234,8 @@ impl Recorder<'_> {
 
         let expires_at = accepted.header.expires_at;
         self.backlog.expiry.schedule_check(services, expires_at, key);
-        if reason == Some(FailureReason::OutcomeUnknown) && !accepted.content.is_withdrawn {
+        let has_body = !accepted.content.is_withdrawn && !accepted.is_body_missing;
+        if reason == Some(FailureReason::OutcomeUnknown) && has_body {
             let message = self.create_message(services, key, send, accepted);
             self.backlog.fail_message(services, key, message, FailureReason::OutcomeUnknown);
         } else if let Some(reason) = reason {
@@ -307,6 +311,9 @@ impl Recorder<'_> {
         if let Some(reason) = message.dead_letter_reason {
             return Some(build_uncertain_disposition(reason));
         }
+        if accepted.is_body_missing {
+            return Some(build_rejection(&accepted, Rejection::BodyMissing));
+        }
         let mut link = build_link(&accepted.header, &accepted.content);
         if link.sender_sequence_number < message.link.sender_sequence_number {
             return None;
@@ -334,7 +341,7 @@ impl Recorder<'_> {
             && (needs_more_space(&message, &accepted.content) || (avoids_rewrite && !keeps_body))
             && self.admission.exceeds_limit(self.backlog, services, &accepted)
         {
-            return Some(build_limit_rejection(&accepted));
+            return Some(build_rejection(&accepted, Rejection::InboxLimit));
         }
 
         let is_moved = may_have_moved(&accepted.header, message.link, message.copy.expires_at);
@@ -545,9 +552,9 @@ fn needs_more_space(message: &InboxMessage, content: &MessageContent) -> bool {
     content.body.size_bytes() > message.copy.size_bytes || content.queue != message.copy.queue
 }
 
-fn build_limit_rejection(accepted: &AcceptedMessage) -> Disposition {
+fn build_rejection(accepted: &AcceptedMessage, rejection: Rejection) -> Disposition {
     let sender_sequence_number = accepted.header.sender_tip.sequence_number;
-    Disposition::Rejected { sender_sequence_number, rejection: Rejection::InboxLimit }
+    Disposition::Rejected { sender_sequence_number, rejection }
 }
 
 fn build_uncertain_disposition(reason: FailureReason) -> Disposition {

@@ -65,7 +65,7 @@ use super::tasks::{Task, TaskKey};
 use super::transport::AcceptedMessage;
 use super::usage::Usage;
 use crate::command::InboxCommand;
-use zoweave_protocol::content::MessageContent;
+use zoweave_protocol::content::{BodyHash, MessageBody, MessageContent};
 use zoweave_runtime::store::AdmissionError;
 
 pub(super) struct Inbox {
@@ -136,6 +136,16 @@ impl Inbox {
         content: MessageContent,
     ) -> Result<(), AdmissionError> {
         self.superseded_copies.add_copy(&mut self.backlog, services, header, content)
+    }
+
+    /// Returns the body with `hash` of the recorded message, or of a copy under a superseded key.
+    pub fn find_endorsed_body(
+        &self,
+        store: &Store,
+        header: &EnvelopeHeader,
+        hash: BodyHash,
+    ) -> Option<MessageBody> {
+        self.superseded_copies.find_body(&self.backlog, store, header.into(), hash)
     }
 
     pub fn answer_probe(&self, services: &mut Services, probe: &Probe) -> Location {

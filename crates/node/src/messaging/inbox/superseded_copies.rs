@@ -2,12 +2,13 @@
 //!
 //! The node rejects such a copy, and its sender seals it again. A restored sender may have lost it, and
 //! the hub has now deleted the only other one. Whoever has stolen the old key can sign such a copy too.
-//! So it affects no recorded message, stream or task, and can only become an unverified dead letter.
+//! So it affects no recorded message, stream or task, until its sender endorses it under the current key.
+//! Otherwise it becomes an unverified dead letter.
 
-use zoweave_protocol::content::{MessageBody, MessageContent};
+use zoweave_protocol::content::{BodyHash, MessageBody, MessageContent};
 use zoweave_protocol::file::count_file_parts;
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::{AgentId, Digest, EnvelopeHeader, Instant, Timestamp, codec};
+use zoweave_protocol::{AgentId, EnvelopeHeader, Instant, Timestamp};
 use zoweave_runtime::Store;
 use zoweave_runtime::store::AdmissionError;
 
@@ -19,7 +20,7 @@ use super::send_comparison::{RecordedSend, SendRelation};
 use super::sender_checks::is_blocked;
 use super::tables::{
     AcceptedCopy, FINISHED, InboxKey, InboxMessage, SUPERSEDED_COPIES, SUPERSEDED_EXPIRY, State,
-    StoredBody, SupersededKey, delete_body,
+    StoredBody, SupersededKey, delete_body, read_body,
 };
 use crate::messaging::expiry::ExpiryIndex;
 use crate::messaging::paged_scan::PagedScan;
@@ -59,7 +60,7 @@ impl SupersededCopies {
     ) -> Result<(), AdmissionError> {
         let key = InboxKey::from(header);
         let (hash, copies) =
-            (hash_body(&content.body), list_superseded_copies(services.store(), key));
+            (content.body.compute_hash(), list_superseded_copies(services.store(), key));
         if content.is_withdrawn
             || header.expires_at <= services.steady_time()
             || is_blocked(services, key, content.chain.as_ref())
@@ -96,6 +97,24 @@ impl SupersededCopies {
         Ok(())
     }
 
+    /// Returns the body with `hash` of a stored copy or of the unfinished message.
+    pub fn find_body(
+        &self,
+        backlog: &Backlog,
+        store: &Store,
+        key: InboxKey,
+        hash: BodyHash,
+    ) -> Option<MessageBody> {
+        let read = |message: InboxMessage| Some(read_body(store, &message)?.body);
+        let copy = self
+            .has_sender(key.sender)
+            .then(|| store.get(&SUPERSEDED_COPIES, &(key, hash)))
+            .flatten();
+        copy.and_then(read).or_else(|| {
+            read(backlog.get_unfinished(store, key)?).filter(|body| body.compute_hash() == hash)
+        })
+    }
+
     /// Returns the stored copies that are the send of `content`, or have its body.
     pub fn list_replaced(
         &self,
@@ -109,7 +128,7 @@ impl SupersededCopies {
         let send_id = RecordedSend::new(content.send, header.expires_at).id;
         (list_superseded_copies(store, header.into()).into_iter())
             .filter(|((_, hash), copy)| {
-                copy.send.id == send_id || *hash == hash_body(&content.body)
+                copy.send.id == send_id || *hash == content.body.compute_hash()
             })
             .map(|(key, _)| key)
             .collect()
@@ -215,8 +234,4 @@ fn build_row(
     let send = RecordedSend::new(content.send, header.expires_at);
     let message = InboxMessage::new(0, send, copy, build_link(header, content));
     InboxMessage { state: State::Stranded { is_reported: false }, ..message }
-}
-
-fn hash_body(body: &MessageBody) -> [u8; 32] {
-    Digest::hash_bytes(&codec::encode(body)).0
 }

@@ -2,7 +2,7 @@
 //! answer to a transfer or a probe.
 
 use zoweave_protocol::content::{
-    Disposition, RECEIPT_EXPIRY_EXTENSION, ReceiptContent, RecipientTimes,
+    Disposition, RECEIPT_EXPIRY_EXTENSION, ReceiptContent, RecipientTimes, Rejection,
 };
 use zoweave_protocol::receipt_token::ReceiptToken;
 use zoweave_protocol::wire::relay::{Credit, Location, ProbePurpose, Refusal, TransferAnswer};
@@ -49,6 +49,9 @@ impl Outbox {
                 }
             }
             Disposition::Queued | Disposition::Claimed => {}
+            Disposition::Rejected { rejection: Rejection::BodyMissing, .. } => {
+                self.handle_missing_body(services, key, &message)
+            }
             // In both remaining cases, a copy that is still to be transmitted serves as the resend.
             _ if !stream.has_passed(&message) => {}
             Disposition::UnknownPredecessor(predecessor) => {
@@ -64,6 +67,10 @@ impl Outbox {
                 // The attach after a rotation has already replaced the copies of earlier tips.
                 if tip.is_some_and(|tip| tip.sequence_number == sender_sequence_number) {
                     stream.set_diagnosis(services.now().monotonic, Diagnosis::Rejected(rejection));
+                    stream.resend_message(id);
+                    self.delay_stream(services, stream_key);
+                } else if self.endorsements.is_body_missing(&message) {
+                    // The copy that an endorsement has overtaken has now arrived.
                     stream.resend_message(id);
                     self.delay_stream(services, stream_key);
                 }
@@ -177,6 +184,9 @@ impl Outbox {
             }
             (_, TransferAnswer::Located(location)) => {
                 let message = services.store().get(&PENDING, &(key.sender, key.message_id));
+                if let Some(message) = message.as_ref().filter(|_| location == Location::Missing) {
+                    self.endorsements.record_missing_copy(message);
+                }
                 let Some(message) = message.filter(|message| stream.has_passed(message)) else {
                     return;
                 };

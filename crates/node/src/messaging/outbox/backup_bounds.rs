@@ -51,6 +51,7 @@ impl Outbox {
     pub fn handle_stop(&mut self, services: &mut Services) {
         self.record_start(services);
         self.is_stopping = true;
+        self.report_all_records(services);
         services.store_mut().put(&GRACEFUL_STOP, &(), &());
     }
 

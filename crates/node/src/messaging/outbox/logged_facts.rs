@@ -78,17 +78,7 @@ impl Outbox {
         if self.is_private(agent, message) || message.task.is_some() {
             return None;
         }
-        let build_failure =
-            |reason, may_have_been_processed| Failure { reason, may_have_been_processed };
-        let has_recovered = services.get_fence(agent) != message.sender_fence;
-        let is_imported = |failure: &Failure| {
-            let fact = Fact::Failed(id, message.send.map(|send| send.id), *failure);
-            has_recovered && get_imported_expiry(services, agent, &fact).is_some()
-        };
-        let mut failures = [true, false]
-            .into_iter()
-            .flat_map(|flag| LOGGED_REASONS.map(|reason| build_failure(reason, flag)));
-        failures.find(is_imported).or_else(|| {
+        find_imported_failure(services, (agent, id), message).or_else(|| {
             let row = services.store().get(&LOGGED_FACTS, &(agent, message.expires_at, id));
             let may_have_lost_failure = message.recipient_sequence_number.is_none()
                 && !message.is_retry
@@ -96,7 +86,7 @@ impl Outbox {
                 && may_come_from_backup(services.store(), agent, message.position);
             let reason = (row.and_then(|(_, reason)| reason))
                 .or(may_have_lost_failure.then_some(FailureReason::SenderRestored))?;
-            Some(build_failure(reason, true))
+            Some(Failure { reason, may_have_been_processed: true })
         })
     }
 }
@@ -249,6 +239,23 @@ impl FactReports {
             keys.push(key);
         }
     }
+}
+
+/// Returns the failure of `message` that a state has logged before the agent's recovery.
+pub(super) fn find_imported_failure(
+    services: &Services,
+    (agent, id): OutboxKey,
+    message: &PendingMessage,
+) -> Option<Failure> {
+    let has_recovered = services.get_fence(agent) != message.sender_fence;
+    let is_imported = |failure: &Failure| {
+        let fact = Fact::Failed(id, message.send.map(|send| send.id), *failure);
+        has_recovered && get_imported_expiry(services, agent, &fact).is_some()
+    };
+    let list_failures = |may_have_been_processed| {
+        LOGGED_REASONS.map(|reason| Failure { reason, may_have_been_processed })
+    };
+    [true, false].into_iter().flat_map(list_failures).find(is_imported)
 }
 
 /// Whether a state that a restore erased may have lowered the expiry of `message`.

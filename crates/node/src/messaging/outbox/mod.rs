@@ -10,6 +10,7 @@ mod cancellation;
 mod clock_correction;
 mod congestion;
 mod credit;
+mod endorsements;
 mod expiration;
 mod failures;
 mod inspection;
@@ -21,6 +22,7 @@ mod pacing;
 mod prepared_send;
 mod resealing;
 mod resend;
+mod send_records;
 mod stored_outcome;
 mod stream;
 mod submit;
@@ -41,15 +43,17 @@ use zoweave_runtime::{RequestId, Store, Timers};
 use self::accounts::{PendingAccounts, build_outcome_account};
 use self::clock_correction::ClockCorrection;
 use self::congestion::CongestionControl;
+use self::endorsements::Endorsements;
 pub(super) use self::expiration::is_id_reused_after;
 use self::expiration::{EXPIRED, MessageRecord};
 use self::failures::{FailureScan, UnconfirmedFailure};
 use self::logged_facts::FactReports;
 pub(super) use self::logged_facts::{FactKey, may_have_opened_task, read_logged_facts};
-use self::outcomes::OutcomeWaiter;
+use self::outcomes::{HeldQueries, OutcomeWaiter};
 use self::pacing::Pacing;
 pub use self::prepared_send::PreparedSend;
 use self::resealing::Resealing;
+use self::send_records::SendRecords;
 use self::stream::{StreamKey, Streams};
 pub(super) use self::submit::{Submission, create_message_id};
 pub(super) use self::tables::OutboxKey;
@@ -96,6 +100,9 @@ pub(super) struct Outbox {
     unconfirmed_failures: HashMap<AgentId, VecDeque<UnconfirmedFailure>>,
     fact_reports: FactReports,
     withdrawals: Withdrawals,
+    send_records: SendRecords,
+    endorsements: Endorsements,
+    held_queries: HeldQueries,
     cancel_requests: Vec<(RequestId, MessageKey)>,
     /// The messages whose failure awaits a confirmation, and which must not be transmitted.
     canceled_messages: HashSet<OutboxKey>,
@@ -110,26 +117,29 @@ pub(super) struct Outbox {
 }
 
 impl Outbox {
-    pub fn load(store: &Store) -> Self {
+    pub fn load(store: &Store, now: Instant) -> Self {
+        let endorsements = Endorsements::load(store);
         let (mut streams, mut accounts) = (Streams::default(), PendingAccounts::default());
         let mut clock_correction = ClockCorrection::default();
         let cutoffs = store.get(&EXPIRY_CUTOFFS, &()).unwrap_or_default();
         let mut next_position = cutoffs.last().map_or(1, |cutoff| cutoff.end_position);
-        let (mut position_ranges, mut last_timestamp) = (HashMap::default(), 0);
+        let (mut rank_ranges, mut last_timestamp) = (HashMap::default(), 0);
         let mut scan = PagedScan::new(..);
         while let Some(rows) = scan.read_page(store, &PENDING) {
             for ((agent, id), message) in rows {
                 let key = message.build_stream_key(agent);
                 let stream = streams.get_or_create(&key);
-                let (first, last) = position_ranges.entry(key).or_insert((u64::MAX, 0));
-                if message.position < *first {
-                    (*first, stream.head) = (message.position, Some(id));
+                let rank = message.get_rank();
+                let (first, last) = rank_ranges.entry(key).or_insert((rank, rank));
+                if rank <= *first {
+                    (*first, stream.head) = (rank, Some(id));
                     stream.head_created_at = message.created_at;
                     stream.rewind();
                 }
-                if message.position > *last {
-                    (*last, stream.tail) = (message.position, Some(id));
+                if rank >= *last {
+                    (*last, stream.tail) = (rank, Some(id));
                 }
+                stream.has_inserted_message |= endorsements.get_body_hash(&message).is_some();
                 stream.register_message(&message);
                 accounts.add_message(message.recipient, message.size_bytes);
                 clock_correction.record_reading(message.expiry());
@@ -167,6 +177,9 @@ impl Outbox {
             unconfirmed_failures: HashMap::default(),
             fact_reports: FactReports::default(),
             withdrawals: Withdrawals::default(),
+            send_records: SendRecords::default(),
+            endorsements,
+            held_queries: HeldQueries::new(now),
             cancel_requests: Vec::new(),
             canceled_messages: HashSet::default(),
             stream_timers: Timers::new(),
@@ -208,6 +221,7 @@ impl Outbox {
 
     pub fn cancel_command(&mut self, request: RequestId) {
         self.waiters.remove(request);
+        self.held_queries.remove_query(request);
     }
 
     pub fn flush(&mut self, services: &mut Services, transmitter: &mut Transmitter) {
@@ -217,11 +231,14 @@ impl Outbox {
         self.refresh_run_time(services);
         self.continue_failure_scans(services);
         self.expire_messages(services);
+        self.adopt_imported_pages(services);
+        self.resume_held_queries(services);
         self.answer_due_waiters(services);
         self.cancel_requested_messages(services, transmitter);
         self.flush_withdrawals(services, transmitter);
         self.start_due_resends(services);
         self.transmit_scheduled(services, transmitter);
+        self.report_due_records(services);
         let is_awaited = |hub| self.streams.is_awaited(None) || self.streams.count_waiting(hub) > 0;
         self.pacing.flush(services.context.io, self.is_stopping, is_awaited);
     }
@@ -236,6 +253,8 @@ impl Outbox {
             self.run_time_expiry.next_timeout(),
             self.retention_scan.next_timeout(),
             self.waiters.next_deadline(),
+            self.held_queries.next_timeout(),
+            self.send_records.next_tick_at,
             self.stream_timers.next(),
             self.pacing.next_timeout(),
             self.resealing.timers.next(),
@@ -275,7 +294,13 @@ impl Outbox {
         if must_rewind {
             stream.rewind_to(id, message);
         }
+        let was_head = stream.head == Some(id);
         stream.remove(services.store_mut(), key, message);
+        if was_head {
+            let timestamp = stream.head.map_or(u64::MAX, |_| message.get_timestamp());
+            self.send_records.delete_pages(services, agent, &mut stream.records, timestamp);
+        }
+        self.endorsements.remove_message(services.store_mut(), message);
         if stream.head.is_none() {
             self.streams.remove(&stream_key);
             self.stream_timers.cancel(&stream_key);

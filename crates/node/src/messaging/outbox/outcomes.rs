@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use zoweave_client::types::{MessageKey, Outcome, OutcomesRequest, WaitCondition};
-use zoweave_protocol::Instant;
-use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::collections::{HashMap, HashSet};
+use zoweave_protocol::{Instant, Name};
 use zoweave_runtime::RequestId;
 
 use super::Outbox;
@@ -15,6 +15,9 @@ use crate::Context;
 use crate::messaging::expiry::ExpiryTime;
 use crate::messaging::services::Services;
 
+/// From the start. An unknown message may have expired, and its outcome is then due within 2 s.
+const MAX_IMPORT_WAIT: Duration = Duration::from_millis(1500);
+
 pub(super) struct OutcomeWaiter {
     outcomes: Vec<Outcome>,
     /// For each pending message, its deadline and its indexes in `outcomes`.
@@ -22,6 +25,27 @@ pub(super) struct OutcomeWaiter {
     /// The reply is due once at most this many messages are awaited.
     max_awaited_count: usize,
     timeout_at: Instant,
+}
+
+/// The queries for unknown messages, whose records a restored node may be about to import.
+pub(super) struct HeldQueries {
+    end: Instant,
+    /// Each with its timeout, and the names of the agents that it waits for.
+    queries: HashMap<RequestId, (OutcomesRequest, Instant, HashSet<Name>)>,
+}
+
+impl HeldQueries {
+    pub fn new(started_at: Instant) -> Self {
+        Self { end: started_at + MAX_IMPORT_WAIT, queries: HashMap::default() }
+    }
+
+    pub fn remove_query(&mut self, request: RequestId) {
+        self.queries.swap_remove(&request);
+    }
+
+    pub fn next_timeout(&self) -> Option<Instant> {
+        self.queries.values().map(|(_, timeout_at, _)| self.end.min(*timeout_at)).min()
+    }
 }
 
 impl OutcomeWaiter {
@@ -39,7 +63,8 @@ impl Outbox {
     ) {
         let mut outcomes = Vec::with_capacity(query.messages.len());
         let mut awaited = HashMap::<_, (_, Vec<_>)>::default();
-        for (index, message_key) in query.messages.into_iter().enumerate() {
+        let mut importing_agents = HashSet::default();
+        for (index, message_key) in query.messages.iter().cloned().enumerate() {
             let MessageKey { agent: ref name, id, send_id } = message_key;
             let key = services.identity.find_agent(name).map(|agent| (agent, id));
             let record = key.and_then(|key| self.resolve_send(services, key, send_id));
@@ -48,17 +73,50 @@ impl Outbox {
             }
             outcomes.push(match record {
                 Some(record) => record.to_outcome(message_key.agent, id),
+                None if self.may_import_messages(services, name) => {
+                    key.inspect(|(agent, _)| services.identity.prioritize_attach(*agent));
+                    importing_agents.insert(name.clone());
+                    Outcome::pending(message_key)
+                }
                 None => Outcome::sender_restored(message_key),
             });
+        }
+        let timeout_at = services.now().monotonic + Duration::from_millis(query.wait_ms);
+        if !importing_agents.is_empty() && query.wait_ms > 0 {
+            self.held_queries.queries.insert(request, (query, timeout_at, importing_agents));
+            return;
         }
         let max_awaited_count = match query.until {
             WaitCondition::AllFinal => 0,
             WaitCondition::AnyFinal if outcomes.iter().any(Outcome::is_final) => awaited.len(),
             WaitCondition::AnyFinal => awaited.len().saturating_sub(1),
         };
-        let timeout_at = services.now().monotonic + Duration::from_millis(query.wait_ms);
         let waiter = OutcomeWaiter { outcomes, awaited, max_awaited_count, timeout_at };
         self.answer_or_register(services, request, waiter);
+    }
+
+    pub(super) fn resume_held_queries(&mut self, services: &mut Services) {
+        let now = services.now().monotonic;
+        for (request, (query, timeout_at, agents)) in std::mem::take(&mut self.held_queries.queries)
+        {
+            if now < timeout_at
+                && agents.iter().any(|name| self.may_import_messages(services, name))
+            {
+                self.held_queries.queries.insert(request, (query, timeout_at, agents));
+            } else {
+                let wait_ms = timeout_at.duration_since(now).as_millis() as u64;
+                self.wait_for_outcomes(services, request, OutcomesRequest { wait_ms, ..query });
+            }
+        }
+    }
+
+    /// Any start can be a restore, until the agent has attached.
+    fn may_import_messages(&self, services: &Services, name: &Name) -> bool {
+        services.now().monotonic < self.held_queries.end
+            && match services.identity.find_agent(name) {
+                Some(agent) => !services.is_attached(agent) || self.endorsements.is_adopting(agent),
+                None => !services.identity.has_all_agents(),
+            }
     }
 
     pub(super) fn notify_waiters(

@@ -27,7 +27,9 @@ impl Outbox {
     /// have been missed, and a rotation has revoked the key of the earlier copies.
     pub fn resend_from_agent(&mut self, agent: AgentId) {
         self.resealing.attached_agents.push(agent);
-        self.rewind_streams(self.streams.list_from_agent(agent));
+        let keys = self.streams.list_from_agent(agent);
+        self.restart_recording(agent, &keys);
+        self.rewind_streams(keys);
     }
 
     /// Returns whether `agent` has transmitted messages that its next attach would resend.

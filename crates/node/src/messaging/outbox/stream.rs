@@ -13,7 +13,8 @@ use zoweave_runtime::scheduling::Backoff;
 
 use super::credit::StreamCredit;
 use super::inspection::Diagnosis;
-use super::tables::{OutboxKey, PENDING, PendingMessage};
+use super::send_records::StreamRecords;
+use super::tables::{OutboxKey, PENDING, PendingMessage, Rank};
 use crate::messaging::transport::{Path, TrafficClass};
 use crate::messaging::usage::Usage;
 
@@ -45,12 +46,14 @@ pub(super) struct Stream {
     pub usage: Usage,
     /// The next message to transmit. All later ones follow it.
     cursor: Option<MessageId>,
-    /// The cursor has passed the messages up to this position.
-    passed_position: u64,
+    /// The cursor has passed the messages up to this rank.
+    passed_rank: Rank,
     /// Messages before the cursor to transmit again.
     single_resends: VecDeque<MessageId>,
     /// The next message to probe for, and how many more follow it before the tail's probe.
     probe_cursor: Option<(MessageId, u32)>,
+    /// The endorsed messages to probe for, because their recipient lacks their bodies.
+    body_probes: VecDeque<MessageId>,
     /// Present while the stream has a turn to come, with the path for which it waits if that is known.
     turn: Option<Option<Path>>,
     /// The stream transmits nothing until its timer fires.
@@ -73,12 +76,17 @@ pub(super) struct Stream {
     pub is_loss_suspected: bool,
     /// With the time at which it was first seen.
     pub diagnosis: Option<(Diagnosis, Instant)>,
-    /// The last of the consecutive messages that probes have found claimed, and its position.
-    last_claimed: Option<(MessageId, u64)>,
+    /// The last of the consecutive messages that probes have found claimed, and its rank.
+    last_claimed: Option<(MessageId, Rank)>,
     /// When an operator's query last caused probes.
     pub inspected_at: Instant,
     /// Saves operators' queries a read, until the head changes.
     pub head_created_at: Option<Timestamp>,
+    pub records: StreamRecords,
+    /// The chains of the messages after an inserted one may lack it.
+    pub has_inserted_message: bool,
+    /// Where the search for the next insertion starts.
+    last_inserted: Option<MessageId>,
 }
 
 impl Stream {
@@ -86,7 +94,7 @@ impl Stream {
         message.previous.filter(|_| self.head != Some(id))
     }
 
-    fn get_next(&self, id: MessageId, message: &PendingMessage) -> Option<MessageId> {
+    pub fn get_next(&self, id: MessageId, message: &PendingMessage) -> Option<MessageId> {
         message.next.filter(|_| self.tail != Some(id))
     }
 
@@ -99,11 +107,21 @@ impl Stream {
     }
 
     pub fn has_passed(&self, message: &PendingMessage) -> bool {
-        message.position <= self.passed_position
+        message.get_rank() <= self.passed_rank
     }
 
     pub fn has_due_probe(&self) -> bool {
-        self.probe_cursor.is_some()
+        self.probe_cursor.is_some() || !self.body_probes.is_empty()
+    }
+
+    pub fn request_body_probe(&mut self, id: MessageId) {
+        if (self.body_probes.len() as u64) < self.usage.message_count {
+            self.body_probes.push_back(id);
+        }
+    }
+
+    pub fn pop_body_probe(&mut self) -> Option<MessageId> {
+        self.body_probes.pop_front()
     }
 
     /// Probes for the head, whose loss blocks all others, and for the tail, whose loss no later
@@ -115,7 +133,7 @@ impl Stream {
     }
 
     pub fn is_known_as_claimed(&self, message: &PendingMessage) -> bool {
-        self.last_claimed.is_some_and(|(_, position)| message.position <= position)
+        self.last_claimed.is_some_and(|(_, rank)| message.get_rank() <= rank)
     }
 
     /// Notes a probe's answer. After a claimed message it probes for the next one that may be claimed.
@@ -127,7 +145,7 @@ impl Stream {
         is_claimed: bool,
     ) {
         if !is_claimed {
-            self.last_claimed.take_if(|(_, position)| message.position <= *position);
+            self.last_claimed.take_if(|(_, rank)| message.get_rank() <= *rank);
             return;
         }
         self.last_claimed.take_if(|(last, _)| !store.contains(&PENDING, &(agent, *last)));
@@ -137,7 +155,7 @@ impl Stream {
             || previous
                 .is_none_or(|previous| self.last_claimed.is_some_and(|(id, _)| id == previous));
         if is_in_order && !self.is_known_as_claimed(message) {
-            self.last_claimed = Some((id, message.position));
+            self.last_claimed = Some((id, message.get_rank()));
         } else if previous.is_some() {
             return;
         }
@@ -189,11 +207,54 @@ impl Stream {
         store.put(&PENDING, &key, &message);
     }
 
+    /// Stores `message` in the order of its rank, and returns its row. The stream then starts again.
+    pub fn insert(
+        &mut self,
+        store: &mut Store,
+        key @ (agent, id): OutboxKey,
+        mut message: PendingMessage,
+    ) -> PendingMessage {
+        let read = |id: Option<MessageId>| {
+            id.and_then(|id| Some((id, store.get(&PENDING, &(agent, id))?)))
+        };
+        let is_earlier = |other: &PendingMessage| other.get_rank() < message.get_rank();
+        let mut previous = read(self.last_inserted.or(self.tail));
+        while let Some((id, later)) = previous.take_if(|(_, other)| !is_earlier(other)) {
+            previous = read(self.get_previous(id, &later));
+        }
+        let mut next = previous.as_ref().map_or(self.head, |(id, other)| self.get_next(*id, other));
+        while let Some((id, earlier)) = read(next).filter(|(_, other)| is_earlier(other)) {
+            next = self.get_next(id, &earlier);
+            previous = Some((id, earlier));
+        }
+
+        let chain = previous.as_ref().map(|(id, other)| get_successor_chain(*id, other));
+        message.successor_chain = chain.unwrap_or_default().prepend_message(id, message.expires_at);
+        (message.previous, message.next) = (previous.map(|(id, _)| id), next);
+        match message.previous {
+            Some(previous) => {
+                update_message(store, (agent, previous), |other| other.next = Some(id))
+            }
+            None => (self.head, self.head_created_at) = (Some(id), message.created_at),
+        }
+        match next {
+            Some(next) => update_message(store, (agent, next), |other| other.previous = Some(id)),
+            None => self.tail = Some(id),
+        }
+        (self.last_inserted, self.has_inserted_message) = (Some(id), true);
+        self.register_message(&message);
+        self.rewind();
+        store.put(&PENDING, &key, &message);
+        message
+    }
+
     /// Removes the finished messages from the chain of `message`. They get no copy under a later key,
     /// so the recipient would wait for them. A pass of the cursor thereby rebuilds all later chains.
     pub fn rebuild_chain(&self, store: &mut Store, key: OutboxKey, message: &mut PendingMessage) {
         let ((agent, id), stored) = (key, message.successor_chain);
-        let Some((_, expires_at)) = stored.get_first().filter(|_| stored.has_several_elements())
+        let Some((_, expires_at)) = stored
+            .get_first()
+            .filter(|_| stored.has_several_elements() || self.has_inserted_message)
         else {
             return;
         };
@@ -224,6 +285,10 @@ impl Stream {
         if self.cursor == Some(id) {
             self.cursor = next;
         }
+        if self.records.cursor == Some(id) {
+            self.records.cursor = next;
+        }
+        self.last_inserted.take_if(|inserted| *inserted == id);
         self.usage.remove_message(message.size_bytes);
         store.delete(&PENDING, &key);
     }
@@ -247,14 +312,14 @@ impl Stream {
     /// Moves past the message that [`Stream::peek_next`] has just returned.
     pub fn pass_message(&mut self, id: MessageId, message: &PendingMessage) {
         if self.single_resends.pop_front().is_none() {
-            (self.cursor, self.passed_position) = (self.get_next(id, message), message.position);
+            (self.cursor, self.passed_rank) = (self.get_next(id, message), message.get_rank());
         }
     }
 
     /// Resends every message.
     pub fn rewind(&mut self) {
         self.cursor = self.head;
-        self.passed_position = 0;
+        self.passed_rank = Rank::default();
         self.single_resends.clear();
         self.probe_cursor = None;
         self.notice_issued_at = None;
@@ -270,7 +335,7 @@ impl Stream {
     pub fn rewind_to(&mut self, id: MessageId, message: &PendingMessage) {
         if self.has_passed(message) {
             self.cursor = Some(id);
-            self.passed_position = message.position - 1;
+            self.passed_rank = (message.get_timestamp(), message.position - 1);
         }
     }
 
@@ -328,6 +393,10 @@ pub(super) struct Streams {
 impl Streams {
     pub fn iter(&self) -> impl Iterator<Item = (&StreamKey, &Stream)> {
         self.by_key.iter().map(|(key, stream)| (key, stream.as_ref()))
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (&StreamKey, &mut Stream)> {
+        self.by_key.iter_mut().map(|(key, stream)| (key, stream.as_mut()))
     }
 
     pub fn len(&self) -> usize {

@@ -19,7 +19,7 @@ use super::clock_correction::{compute_max_accepted_expiry, may_hubs_refuse};
 use super::expiration::{MIN_OUTCOME_RETENTION, MessageRecord, delete_outcome};
 use super::prepared_send::PreparedSend;
 use super::stream::StreamKey;
-use super::tables::{BODIES, FINISHED, FinishedMessage, PENDING, PendingMessage};
+use super::tables::{BODIES, FINISHED, FinishedMessage, OutboxKey, PENDING, PendingMessage};
 use crate::messaging::files::Reference;
 use crate::messaging::inbox::{find_answered_expiry, is_claimed};
 use crate::messaging::services::Services;
@@ -193,11 +193,7 @@ impl Outbox {
             let is_unprocessed =
                 finished.result.is_err_and(|failure| !failure.may_have_been_processed);
             if !submission.is_retry || !has_same_content || is_unprocessed {
-                // A cutoff has made the expiry final, but the row can still be in its stream.
-                if let Some(message) = services.store().get(&PENDING, &key) {
-                    self.finish_message(services, key, &message, finished.result);
-                }
-                delete_outcome(services.store_mut(), key, finished);
+                self.release_id(services, key, finished);
                 return Ok(None);
             }
             // The call repeats either the expired send or a new one that never arrived. Sending is
@@ -220,7 +216,25 @@ impl Outbox {
             );
             return Err(ApiError::new(ErrorCode::IdempotencyConflict, message));
         }
-        Ok(Some(record.to_outcome(agent_name.clone(), id)))
+        let outcome = record.to_outcome(agent_name.clone(), id);
+        if let MessageRecord::Pending(message) = record {
+            self.supply_body(services, key, *message, &submission.body);
+        }
+        Ok(Some(outcome))
+    }
+
+    /// Deletes the outcome `finished`, so that a later send can have its id.
+    pub(super) fn release_id(
+        &mut self,
+        services: &mut Services,
+        key: OutboxKey,
+        finished: &FinishedMessage,
+    ) {
+        // A cutoff has made the expiry final, but the row can still be in its stream.
+        if let Some(message) = services.store().get(&PENDING, &key) {
+            self.finish_message(services, key, &message, finished.result);
+        }
+        delete_outcome(services.store_mut(), key, finished);
     }
 
     /// Stores the call's failure under an id of its own, because the outcome of `earlier` is final.

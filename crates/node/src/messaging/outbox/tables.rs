@@ -22,6 +22,9 @@ use crate::table_ids;
 /// A message's sender and id.
 pub type OutboxKey = (AgentId, MessageId);
 
+/// A message's timestamp and position. It increases along a stream.
+pub(super) type Rank = (u64, u64);
+
 pub(super) const PENDING: Table<OutboxKey, PendingMessage> = Table::new(table_ids::OUTBOX_PENDING);
 /// By [`PendingMessage::position`].
 pub(super) const BODIES: Table<u64, MessageBody> = Table::new(table_ids::OUTBOX_BODIES);
@@ -48,7 +51,7 @@ pub(super) const RECOVERIES: Table<AgentId, Timestamp> = Table::new(table_ids::O
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct PendingMessage {
-    /// Increases in the order of sending, among the node's pending messages. It is at least 1.
+    /// Increases in the order in which the outbox stored its pending messages. It is at least 1.
     pub position: u64,
     pub recipient: AgentId,
     pub hub_hint: Option<HubId>,
@@ -153,6 +156,10 @@ impl PendingMessage {
     /// Returns 0 for a message of store formats 1 to 3, which precedes all later ones.
     pub fn get_timestamp(&self) -> u64 {
         self.send.and_then(|send| send.order).map_or(0, |order| order.timestamp)
+    }
+
+    pub fn get_rank(&self) -> Rank {
+        (self.get_timestamp(), self.position)
     }
 
     pub fn build_stream_key(&self, agent: AgentId) -> StreamKey {

@@ -5,16 +5,19 @@
 
 use std::time::Duration;
 
-use zoweave_protocol::content::{MessageContent, RECEIPT_EXPIRY_EXTENSION, TaskPart};
+use zoweave_protocol::content::{
+    BodyHash, Endorsement, MessageBody, MessageContent, RECEIPT_EXPIRY_EXTENSION, TaskPart,
+};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::receipt_token::{ReceiptToken, TokenOffer};
 use zoweave_protocol::send_identity::SendIdentity;
 use zoweave_protocol::settings::MAX_MESSAGE_TTL;
 use zoweave_protocol::wire::Lane;
 use zoweave_protocol::wire::relay::{ProbePurpose, QueueTag};
-use zoweave_protocol::{AgentId, Digest, FailureReason, HubId, codec};
+use zoweave_protocol::{AgentId, Digest, EnvelopeKey, EnvelopeKind, FailureReason, HubId, codec};
 use zoweave_runtime::machine::Workers;
 use zoweave_runtime::scheduling::{Cost, Job};
+use zoweave_runtime::store::DeferredValue;
 
 use super::stream::{Stream, StreamKey};
 use super::tables::{
@@ -45,6 +48,11 @@ enum EarlierCopies {
     OfStoredMessage,
     /// The message is a retry, and a restore may have erased its first call.
     OfLostSend,
+}
+
+enum CopyBody {
+    Stored(DeferredValue<MessageBody>),
+    Lost(BodyHash),
 }
 
 impl Outbox {
@@ -124,6 +132,9 @@ impl Outbox {
         let Some(link) = services.get_active_link(agent) else {
             return services.identity.prioritize_attach(agent);
         };
+        if self.endorsements.is_adopting(agent) {
+            return;
+        }
         let peer = match resolution {
             Resolution::Pending => return self.pacing.add_lookup(recipient, stream.hub),
             Resolution::Ready(peer) => Ok(peer),
@@ -191,6 +202,10 @@ impl Outbox {
         mut peer: Result<Peer, FailureReason>,
         path: Path,
     ) -> bool {
+        if self.endorsements.is_revoked(services, agent, &message) {
+            self.discard_lost_message(services, key, &message);
+            return true;
+        }
         let now = services.expiry_time();
         let is_overdue = message.deadline().has_passed_at(now) || self.is_cut_off(&message);
         // Within the grace period a receipt can still arrive, but the recipient would fail a copy.
@@ -248,7 +263,21 @@ impl Outbox {
     ) {
         let Some(stream) = self.streams.get_mut(stream_key) else { return };
         // The stream's messages fail in their turns.
+        let body_probe = stream.pop_body_probe().map(|id| (stream_key.agent, id));
         let Ok(peer) = peer else { return stream.rewind() };
+        if let Some(key) = body_probe {
+            if let Some(message) = services.store().get(&PENDING, &key) {
+                self.send_probe(
+                    services,
+                    transmitter,
+                    key,
+                    message,
+                    (peer, path),
+                    ProbePurpose::LocateLater,
+                );
+            }
+            return;
+        }
         let Some((id, message)) = stream.pop_probe(services.store(), stream_key.agent) else {
             return;
         };
@@ -359,11 +388,13 @@ impl Outbox {
         let queue_tag = self.compute_queue_tag(services, &message);
         let earlier_copies = self.classify_earlier_copies(services, agent, &message);
         let stream_key = message.build_stream_key(agent);
-        let (Some(stream), Some(attached), Some(body)) = (
-            self.streams.get_mut(&stream_key),
-            services.identity.get_attached(agent),
-            services.store().get_deferred(&BODIES, &message.position),
-        ) else {
+        let body = match self.endorsements.get_body_hash(&message) {
+            Some(hash) => Some(CopyBody::Lost(hash)),
+            None => services.store().get_deferred(&BODIES, &message.position).map(CopyBody::Stored),
+        };
+        let (Some(stream), Some(attached), Some(body)) =
+            (self.streams.get_mut(&stream_key), services.identity.get_attached(agent), body)
+        else {
             return;
         };
         let (link, sender_fence) = (attached.link, attached.fence);
@@ -398,7 +429,6 @@ impl Outbox {
         if message.is_expiry_lowered {
             self.fact_reports.log_changed_expiry(services, agent, &message);
         }
-        let envelope_key = message.build_envelope_key(key);
         let content = MessageContent {
             recipient_sequence_number,
             token_offer,
@@ -408,11 +438,20 @@ impl Outbox {
             }),
             ..build_content(services, stream, key, &message)
         };
+        let (kind, plaintext) = match body {
+            CopyBody::Stored(body) => {
+                (EnvelopeKind::Message, Plaintext::Message(content.into(), body))
+            }
+            CopyBody::Lost(body_hash) => (
+                EnvelopeKind::Endorsement,
+                Plaintext::Endorsement(Endorsement { body_hash, content }.into()),
+            ),
+        };
         let transmission = Transmission {
             link,
             lane: path.lane(),
             path: Some(path),
-            key: envelope_key,
+            key: EnvelopeKey { kind, ..message.build_envelope_key(key) },
             queue: message.queue.clone(),
             queue_tag,
             peer,
@@ -424,12 +463,16 @@ impl Outbox {
         stream.hub = Some(peer.home);
         stream.credit.record_transmission();
         let io = &mut *services.context.io;
-        io.budget
-            .charge(TRANSMISSION, Cost::of_bytes(body.byte_count()).min(Workers::MAX_INLINE_COST));
-        transmitter.queue_transmission(
-            services,
-            transmission,
-            Plaintext::Message(content.into(), body),
+        io.budget.charge(
+            TRANSMISSION,
+            Cost::of_bytes(plaintext.size_bytes()).min(Workers::MAX_INLINE_COST),
+        );
+        transmitter.queue_transmission(services, transmission, plaintext);
+        self.send_records.handle_transmission(
+            services.now().monotonic,
+            &mut stream.records,
+            key.1,
+            message.get_timestamp(),
         );
         if stream.awaited_since.is_none() {
             stream.awaited_since = Some(services.now().monotonic);

@@ -5,9 +5,9 @@
 
 use std::collections::VecDeque;
 
+use zoweave_protocol::Instant;
 use zoweave_protocol::sealing::{OpenRequest, Opener};
 use zoweave_protocol::wire::lane::MIN_BACKGROUND_BYTES;
-use zoweave_protocol::{EnvelopeKind, Instant};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::Cost;
 
@@ -97,7 +97,7 @@ impl OpeningQueue {
 
 /// The receiver gives a large one a worker of its own, so that it delays no other pair of agents.
 fn is_small_message(arrival: &Arrival) -> bool {
-    arrival.transfer.envelope.header.kind == EnvelopeKind::Message
+    arrival.transfer.envelope.header.kind.is_message_copy()
         && arrival.size_bytes < MIN_BACKGROUND_BYTES
 }
 

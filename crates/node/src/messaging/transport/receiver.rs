@@ -9,7 +9,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use zoweave_client::types::EventData;
 use zoweave_protocol::collections::{Cache, HashMap};
-use zoweave_protocol::content::{Disposition, MessageContent, ReceiptContent, Rejection};
+use zoweave_protocol::content::{
+    Disposition, Endorsement, MessageContent, ReceiptContent, Rejection,
+};
 use zoweave_protocol::receipt_token::ReceiptToken;
 use zoweave_protocol::sealing::{OpenError, OpenRequest};
 use zoweave_protocol::wire::lane::MIN_BACKGROUND_BYTES;
@@ -56,6 +58,8 @@ pub struct AcceptedMessage {
     pub sender: VerifiedSender,
     pub content: MessageContent,
     pub is_mailbox_empty: bool,
+    /// The copy is an endorsement of a body that the node lacks, so it can only get an answer.
+    pub is_body_missing: bool,
 }
 
 /// A link, a sender and a recipient. A file's envelopes need no order, so each adds its id.
@@ -297,8 +301,7 @@ impl Receiver {
     fn take_batch(&mut self, budget: &mut StepBudget) -> Vec<Arrival> {
         let mut message_count = 0;
         let fits_in_step = |arrival: &&Arrival| {
-            message_count +=
-                usize::from(arrival.transfer.envelope.header.kind == EnvelopeKind::Message);
+            message_count += usize::from(arrival.transfer.envelope.header.kind.is_message_copy());
             message_count <= MAX_MESSAGES_PER_STEP
                 && budget.try_charge(
                     ARRIVALS,
@@ -498,7 +501,7 @@ impl Receiver {
         let pin = services.pins.get_peer(services.context, header.sender);
         let pinned_length = pin.map_or(0, |peer| get_length(peer.tip));
         let new_event_count = get_length(header.sender_tip).saturating_sub(pinned_length);
-        let row_count = new_event_count + u64::from(header.kind == EnvelopeKind::Message);
+        let row_count = new_event_count + u64::from(header.kind.is_message_copy());
         let now = services.now().monotonic;
         row_count == 0
             || (row_count <= BLOCKED_ROW_RATE.burst_tokens
@@ -551,7 +554,9 @@ fn check_recipient(
             services.identity.prioritize_attach(header.recipient);
             Err(Refusal::RecipientNotAttached)
         }
-        EnvelopeKind::Message => inbox.admit_stream(services, arrival.stream(), header.message_id),
+        EnvelopeKind::Message | EnvelopeKind::Endorsement => {
+            inbox.admit_stream(services, arrival.stream(), header.message_id)
+        }
         EnvelopeKind::Receipt | EnvelopeKind::FileRequest | EnvelopeKind::FileResponse => Ok(()),
     }
 }
@@ -577,6 +582,24 @@ fn decode_message(
     Ok(content)
 }
 
+/// Returns the content with the endorsed body, and whether the node lacks that.
+fn decode_endorsement(
+    services: &Services,
+    inbox: &Inbox,
+    header: &EnvelopeHeader,
+    content: &Bytes,
+) -> Result<(MessageContent, bool), Box<dyn std::error::Error>> {
+    let Endorsement { body_hash, content } = codec::decode(content)?;
+    if content.task.is_some() || content.is_withdrawn || content.send.is_none() {
+        return Err("an endorsement must name a send, and have no task and no is_withdrawn".into());
+    }
+    let body = inbox.find_endorsed_body(services.store(), header, body_hash);
+    let is_body_missing = body.is_none();
+    let content = MessageContent { body: body.unwrap_or_default(), ..content };
+    content.check_limits(header.expires_at, services.now().wall)?;
+    Ok((content, is_body_missing))
+}
+
 fn dispatch_content(
     services: &mut Services,
     inbox: &mut Inbox,
@@ -587,13 +610,17 @@ fn dispatch_content(
 ) -> Result<TransferAnswer, Box<dyn std::error::Error>> {
     let header = arrival.transfer.envelope.header;
     match header.kind {
-        EnvelopeKind::Message => {
-            let content = decode_message(services, &header, content)?;
+        EnvelopeKind::Message | EnvelopeKind::Endorsement => {
+            let (content, is_body_missing) = match header.kind {
+                EnvelopeKind::Message => (decode_message(services, &header, content)?, false),
+                _ => decode_endorsement(services, inbox, &header, content)?,
+            };
             services.tasks.handle_peer_fence(services.context, header.sender, content.sender_fence);
             services.receipts.tokens.record_offer(&header, &content);
             services.files.handle_copy(services.context, &header, &content.body.payload);
             let is_mailbox_empty = arrival.transfer.is_mailbox_empty;
-            let accepted = AcceptedMessage { header, sender, content, is_mailbox_empty };
+            let accepted =
+                AcceptedMessage { header, sender, content, is_mailbox_empty, is_body_missing };
             Ok(inbox.receive_message(services, arrival.stream(), accepted))
         }
         EnvelopeKind::Receipt => {
@@ -619,7 +646,7 @@ fn request_new_copy(
 ) {
     let EnvelopeHeader { sender, recipient, message_id, .. } = *header;
     match header.kind {
-        EnvelopeKind::Message => services.receipts.push(Receipt {
+        EnvelopeKind::Message | EnvelopeKind::Endorsement => services.receipts.push(Receipt {
             agent: recipient,
             peer: sender,
             message_id,

@@ -8,13 +8,15 @@ use rand::rngs::StdRng;
 use rand::{CryptoRng, SeedableRng};
 use zoweave_protocol::codec::{self, SplitEncoding};
 use zoweave_protocol::collections::HashMap;
-use zoweave_protocol::content::{MessageBody, MessageContent, ReceiptContent, RecipientTimes};
+use zoweave_protocol::content::{
+    Endorsement, MessageBody, MessageContent, ReceiptContent, RecipientTimes,
+};
 use zoweave_protocol::file_transfer::{FilePart, FileRequest, FileResponse};
 use zoweave_protocol::receipt_token::ReceiptToken;
 use zoweave_protocol::sealing::{SealError, SealRequest, Sealer};
 use zoweave_protocol::wire::Lane;
 use zoweave_protocol::{
-    AgentId, Envelope, EnvelopeHeader, EnvelopeKey, EnvelopeKind, Instant, SigningKey, Timestamp,
+    AgentId, Envelope, EnvelopeHeader, EnvelopeKey, Instant, SigningKey, Timestamp,
 };
 use zoweave_runtime::LinkId;
 use zoweave_runtime::machine::WorkerTask;
@@ -34,6 +36,7 @@ pub enum Plaintext {
     /// Leaves unsealed.
     Token(ReceiptToken, Option<RecipientTimes>),
     Withdrawal(Box<MessageContent>),
+    Endorsement(Box<Endorsement>),
     /// The stored body replaces the content's.
     Message(Box<MessageContent>, DeferredValue<MessageBody>),
     FileRequest(FileRequest),
@@ -97,7 +100,7 @@ impl Plaintext {
         match self {
             Self::Receipt(content) => size_of_val(content),
             Self::Token(token, times) => size_of_val(token) + size_of_val(times),
-            Self::Withdrawal(_) => size_of::<MessageContent>(),
+            Self::Withdrawal(_) | Self::Endorsement(_) => size_of::<MessageContent>(),
             Self::Message(_, body) => body.byte_count(),
             Self::FileRequest(request) | Self::MissingFile(request) => size_of_val(request),
             Self::FilePart(_, bytes) => bytes.byte_count(),
@@ -109,6 +112,7 @@ impl Plaintext {
             Self::Receipt(content) => codec::encode(&content).into(),
             Self::Token(..) => unreachable!("a token is not sealed"),
             Self::Withdrawal(content) => codec::encode(&content).into(),
+            Self::Endorsement(endorsement) => codec::encode(&endorsement).into(),
             Self::Message(mut content, body) => {
                 content.body = body.load()?;
                 SplitEncoding::new(&content, &content.body.payload.bytes)
@@ -190,7 +194,7 @@ impl SealingQueue {
 
     fn replace_discarded_results(&mut self, finished: &mut [Finished]) {
         for (_, Transmission { key, .. }, result) in finished {
-            if key.kind == EnvelopeKind::Message {
+            if key.kind.is_message_copy() {
                 if self
                     .discarded_ends
                     .get(&key.sender)
@@ -245,7 +249,7 @@ impl SealingQueue {
             } else if lane == Lane::Background {
                 self.background.push_back(BackgroundJob { link, task: None, result: None });
                 inline_jobs.push(job);
-            } else if key.kind == EnvelopeKind::Message {
+            } else if key.kind.is_message_copy() {
                 self.pushed_count += 1;
                 self.waiting.push(job);
             } else {

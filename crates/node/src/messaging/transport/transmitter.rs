@@ -247,7 +247,7 @@ impl Transmitter {
                         services.identity.get_agent(key.sender).map(Agent::confirmed_version);
                     let must_wait = sealed.1.awaited_version > confirmed_version
                         || self.unconfirmed.contains_key(&pair);
-                    if must_wait && key.kind == EnvelopeKind::Message {
+                    if must_wait && key.kind.is_message_copy() {
                         self.unconfirmed.entry(pair).or_default().push_back(sealed);
                     } else {
                         self.push_transfer(sealed);
@@ -308,9 +308,10 @@ impl Transmitter {
         let path_window = path.and_then(|path| self.paths.get(&path));
         let ack_delay_ms = match key.kind {
             _ if path_window.is_some_and(CongestionWindow::needs_prompt_answer) => 0,
-            EnvelopeKind::Message | EnvelopeKind::FileRequest | EnvelopeKind::FileResponse => {
-                MESSAGE_ACK_DELAY_MS
-            }
+            EnvelopeKind::Message
+            | EnvelopeKind::Endorsement
+            | EnvelopeKind::FileRequest
+            | EnvelopeKind::FileResponse => MESSAGE_ACK_DELAY_MS,
             EnvelopeKind::Receipt => RECEIPT_ACK_DELAY_MS,
         };
         self.total_bytes[lane] -= window.unanswered_bytes(lane);

@@ -15,7 +15,7 @@ mod invitations;
 mod keyring;
 mod log_exports;
 mod move_preparations;
-mod moves;
+pub(crate) mod moves;
 mod pacing;
 mod removed_hubs;
 mod resealing;

@@ -29,7 +29,7 @@ pub(super) fn build_move(
 }
 
 #[track_caller]
-pub(super) fn move_agent(simulation: &mut Simulation, agent: &Agent, hub: usize) -> AgentInfo {
+pub(crate) fn move_agent(simulation: &mut Simulation, agent: &Agent, hub: usize) -> AgentInfo {
     let command = build_move(simulation, &[agent], hub, false);
     let info = call_for_agent(simulation, agent.node, command).unwrap();
     assert_eq!(

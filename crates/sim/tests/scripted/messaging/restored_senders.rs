@@ -1,4 +1,4 @@
-//! Mail that a hub or its recipient holds when its sender is restored is delivered, or becomes a dead letter.
+//! Mail that a hub or its recipient holds when its sender is restored becomes a dead letter, unless it is sent again or endorsed.
 
 use zoweave_client::types::{AgentState, EventData, QueueInfo, RotateRequest, Settlement};
 use zoweave_protocol::content::MessageBody;
@@ -12,23 +12,35 @@ use super::send_identity::restore_node;
 use super::*;
 
 /// Covers the recipient's wait for new copies, and one that follows its attach.
-const REPORT_TIME: Duration = Duration::from_secs(25);
+pub(super) const REPORT_TIME: Duration = Duration::from_secs(25);
 
 #[derive(Debug, Clone, Copy)]
-enum Holder {
+pub(super) enum Holder {
     Mailbox,
     Inbox,
 }
 
-const HOLDERS: [Holder; 2] = [Holder::Mailbox, Holder::Inbox];
+pub(super) const HOLDERS: [Holder; 2] = [Holder::Mailbox, Holder::Inbox];
 
 /// Returns alice and bob, who takes no mail until [`resume_recipient`].
-fn start_holding(holder: Holder) -> (Simulation, Agent, Agent) {
+pub(super) fn start_holding(holder: Holder) -> (Simulation, Agent, Agent) {
     let (mut simulation, alice, bob) = start_pair();
     simulation.set_consumer_mode(1, ConsumerMode::Idle);
     if let Holder::Mailbox = holder {
         simulation.stop_host(BOB_NODE, StopKind::Graceful);
     }
+    (simulation, alice, bob)
+}
+
+/// As [`start_holding`], but the next messages get no send records, like those that wait for under a second.
+pub(super) fn start_without_records(holder: Holder) -> (Simulation, Agent, Agent) {
+    let (mut simulation, alice, bob) = start_holding(holder);
+    simulation.set_frame_filter(|_, _, frame| {
+        if let Frame::Session(SessionFrame::Report { reports, .. }) = frame {
+            reports.iter_mut().for_each(|report| report.entry.send_records.pages.clear());
+        }
+        FrameAction::Deliver
+    });
     (simulation, alice, bob)
 }
 
@@ -40,7 +52,7 @@ fn resume_recipient(simulation: &mut Simulation) {
 
 /// Restores alice to before `count` messages, which `holder` has.
 fn lose_messages(holder: Holder, count: usize) -> (Simulation, Agent, Agent) {
-    let (mut simulation, alice, bob) = start_holding(holder);
+    let (mut simulation, alice, bob) = start_without_records(holder);
     let backup = simulation.take_backup(ALICE_NODE);
     send_numbered(&mut simulation, &alice, &bob, count);
     simulation.run_for(4 * SETTLE_TIME);
@@ -48,7 +60,7 @@ fn lose_messages(holder: Holder, count: usize) -> (Simulation, Agent, Agent) {
     (simulation, alice, bob)
 }
 
-fn list_unverified_payloads(simulation: &mut Simulation) -> Vec<String> {
+pub(super) fn list_unverified_payloads(simulation: &mut Simulation) -> Vec<String> {
     let letters = list_dead_letters(simulation, 1).into_iter();
     let mut payloads = Vec::from_iter(letters.map(|letter| {
         assert!(letter.unverified && !letter.payload_damaged, "{letter:?}");
@@ -68,7 +80,7 @@ fn list_queues(simulation: &mut Simulation) -> Vec<QueueInfo> {
     simulation.call_node::<Page<QueueInfo>>(1, InboxCommand::ListQueues(ListQuery::default())).items
 }
 
-fn count_stored_bodies(simulation: &mut Simulation) -> usize {
+pub(super) fn count_stored_bodies(simulation: &mut Simulation) -> usize {
     const BODIES: Table<u64, (Vec<u8>, MessageBody)> = Table::new(TableId::new(81, "inbox_bodies"));
     simulation.run_for(SETTLE_TIME);
     simulation.disk_mut(BOB_NODE).take_snapshot().open_store().scan(&BODIES, .., usize::MAX).len()
@@ -79,7 +91,7 @@ fn lost_messages_become_dead_letters_and_the_others_are_delivered() {
     for (holder, is_backup_empty) in
         HOLDERS.into_iter().flat_map(|holder| [(holder, false), (holder, true)])
     {
-        let (mut simulation, alice, bob) = start_holding(holder);
+        let (mut simulation, alice, bob) = start_without_records(holder);
         simulation.send_message(&alice, &bob, "saved");
         simulation.run_for(SETTLE_TIME);
         let backup =
@@ -174,7 +186,7 @@ fn dead_letter_is_reported_once_and_deleted_with_its_body() {
 #[test]
 fn message_that_expires_before_the_scan_becomes_a_dead_letter() {
     for holder in HOLDERS {
-        let (mut simulation, alice, bob) = start_holding(holder);
+        let (mut simulation, alice, bob) = start_without_records(holder);
         let backup = simulation.take_backup(ALICE_NODE);
         send_with_ttl(&mut simulation, &alice, &bob, Duration::from_secs(9));
         simulation.run_for(2 * SETTLE_TIME);
@@ -197,7 +209,7 @@ fn mail_whose_notice_has_expired_becomes_a_dead_letter_at_a_first_contact() {
 fn late_copy_withdraws_its_dead_letter_and_is_delivered() {
     for (holder, deleted_count) in HOLDERS.into_iter().flat_map(|holder| [(holder, 0), (holder, 2)])
     {
-        let (mut simulation, alice, bob) = start_holding(holder);
+        let (mut simulation, alice, bob) = start_without_records(holder);
         let messages = send_numbered(&mut simulation, &alice, &bob, 3);
         simulation.run_for(4 * SETTLE_TIME);
         let backup = simulation.take_backup(ALICE_NODE);
@@ -225,7 +237,7 @@ fn late_copy_withdraws_its_dead_letter_and_is_delivered() {
 
 #[test]
 fn withheld_claim_is_a_dead_letter_until_it_is_acknowledged() {
-    let (mut simulation, alice, bob) = start_holding(Holder::Inbox);
+    let (mut simulation, alice, bob) = start_without_records(Holder::Inbox);
     let backup = simulation.take_backup(ALICE_NODE);
     simulation.send_message(&alice, &bob, "claimed");
     simulation.run_for(SETTLE_TIME);
@@ -255,7 +267,7 @@ fn withheld_claim_is_a_dead_letter_until_it_is_acknowledged() {
 #[test]
 fn rotation_causes_no_dead_letter_however_late_its_copies_are() {
     for holder in HOLDERS {
-        let (mut simulation, alice, bob) = start_holding(holder);
+        let (mut simulation, alice, bob) = start_without_records(holder);
         let messages = send_numbered(&mut simulation, &alice, &bob, 3);
         send_with_ttl(&mut simulation, &alice, &bob, Duration::from_secs(40));
         simulation.run_for(4 * SETTLE_TIME);
@@ -288,7 +300,7 @@ fn lost_mail_is_reported_after_an_emergency_rotation() {
 
 #[test]
 fn lost_mail_is_reported_if_the_restore_follows_an_emergency_rotation() {
-    let (mut simulation, alice, bob) = start_holding(Holder::Mailbox);
+    let (mut simulation, alice, bob) = start_without_records(Holder::Mailbox);
     let backup = simulation.take_backup(ALICE_NODE);
     send_numbered(&mut simulation, &alice, &bob, 1);
     simulation.run_for(4 * SETTLE_TIME);
@@ -316,7 +328,7 @@ fn body_with_an_invalid_signature_is_not_kept() {
 #[test]
 fn lost_task_request_becomes_a_dead_letter() {
     for holder in HOLDERS {
-        let (mut simulation, alice, bob) = start_holding(holder);
+        let (mut simulation, alice, bob) = start_without_records(holder);
         let backup = simulation.take_backup(ALICE_NODE);
         simulation.open_task(&alice, &bob, "request");
         simulation.run_for(4 * SETTLE_TIME);
@@ -328,7 +340,7 @@ fn lost_task_request_becomes_a_dead_letter() {
 
 #[test]
 fn message_that_a_reused_key_replaces_in_the_inbox_becomes_a_dead_letter() {
-    let (mut simulation, alice, bob) = start_holding(Holder::Inbox);
+    let (mut simulation, alice, bob) = start_without_records(Holder::Inbox);
     let backup = simulation.take_backup(ALICE_NODE);
     let build_request = |payload: &str| SendRequest {
         idempotency_key: Some("key".into()),

@@ -55,7 +55,13 @@ fn query_without_a_send_id_gets_no_earlier_outcome_after_a_marked_restore() {
     simulation.isolate_host(ALICE_NODE);
     simulation.restore_host(ALICE_NODE, &backup.with_restore_mark());
     for _ in 0..2 {
-        let reason = query_without_send_id(&mut simulation, &alice, second);
+        // An unknown message is pending for the first 1.5 s, in which the node may import its record.
+        let id = simulation.get_message_id(second);
+        let messages = vec![MessageKey { agent: alice.name.clone(), id, send_id: None }];
+        let request = OutcomesRequest { messages, wait_ms: 2000, until: WaitCondition::AllFinal };
+        let outcomes: Vec<Outcome> =
+            simulation.call_node(alice.node, OutboxCommand::WaitForOutcomes(request));
+        let reason = outcomes[0].failure.map(|failure| failure.reason);
         assert_eq!(reason, Some(FailureReason::SenderRestored));
         simulation.run_for(SETTLE_TIME);
         simulation.restart_host(ALICE_NODE, zoweave_sim::StopKind::Kill);

@@ -12,6 +12,7 @@ use zoweave_sim::{ConsumerMode, StopKind};
 use super::consumers::{
     create_consumer, hold_version_reports, poll_inbox, poll_payloads, settle_message,
 };
+use super::restored_senders::{Holder, start_without_records};
 use super::*;
 
 const NOTICE_TTL: Duration = Duration::from_secs(60);
@@ -234,11 +235,10 @@ fn expired_claim_of_a_live_consumer_survives_a_rotation_and_a_restart() {
 
 #[test]
 fn unseen_claim_behind_a_stored_claim_of_a_revoked_key_blocks_no_later_message() {
-    let (mut simulation, alice, bob) = start_pair();
-    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    let (mut simulation, alice, bob) = start_without_records(Holder::Inbox);
     let backup = simulation.take_backup(ALICE_NODE);
     send_numbered(&mut simulation, &alice, &bob, 2);
-    simulation.run_for(SETTLE_TIME);
+    simulation.run_for(4 * SETTLE_TIME);
     assert_eq!(poll_payloads(&mut simulation, &mut create_consumer("consumer", 1)), "0");
     simulation.restart_host(BOB_NODE, StopKind::Kill);
     hold_version_reports(&mut simulation);
