@@ -37,7 +37,7 @@ The runs on 40 machines predate resumed sessions, the machine thread and the con
 | Replicas | A restart copies the whole store. A new store format needs one restart without a standby. |
 | Files at 200 MB/s, without delaying small messages | 136 to 193 MB/s, and small messages take twice as long. Hashing, upload, transfer and download do not overlap. Both nodes must be online together, and A2A holds a whole file in memory ([files.md](files.md)). |
 | Workers | MCP still tracks questions by itself, Rust has no OpenTelemetry, and an agent that has used `request` keeps its own poll. Random runs have no retries, suspensions or children. |
-| Not begun | Endorsements of a restored sender's mail, watermarks per stream, a second home hub, and backups to S3 |
+| Not begun | Endorsements of a restored sender's mail, watermarks per stream |
 
 ## Unfixed bugs
 

@@ -357,3 +357,23 @@ tests:
             exp_annotations:
               summary: The agents of failing will stop, since their hub renews no notices
               description: Get the hub restored, or move them. See docs/runbooks/survive-a-lost-hub.md.
+
+  - interval: 1m
+    input_series:
+      - series: zoweave_backup_age_seconds{instance="failing"}
+        values: "7260+60x20"
+      - series: zoweave_backup_interval_seconds{instance="failing"}
+        values: "3600x20"
+      - series: zoweave_backup_age_seconds{instance="healthy"}
+        values: "3600+60x20"
+      - series: zoweave_backup_interval_seconds{instance="healthy"}
+        values: "3600x20"
+    alert_rule_test:
+      - { alertname: ZoweaveBackupOverdue, eval_time: 9m }
+      - alertname: ZoweaveBackupOverdue
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: warning }
+            exp_annotations:
+              summary: failing has missed a backup
+              description: Its log and zoweave doctor have the cause.

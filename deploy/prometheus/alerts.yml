@@ -191,3 +191,11 @@ groups:
         annotations:
           summary: "The agents of {{ $labels.instance }} will stop, since their hub renews no notices"
           description: Get the hub restored, or move them. See docs/runbooks/survive-a-lost-hub.md.
+
+      - alert: ZoweaveBackupOverdue
+        expr: zoweave_backup_age_seconds > 2 * zoweave_backup_interval_seconds
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has missed a backup"
+          description: Its log and zoweave doctor have the cause.

@@ -116,6 +116,13 @@ def test_real_faults_activate_every_rule_and_fill_every_panel(
     wait_until(hubs[1].is_current)
     hubs[0].kill()
     wait_for_rules("Failover")
+    recipient = run_zoweave("backup", "keygen", deployment.directory / "backup.key").strip()
+    # The hub has no credentials, so each backup fails.
+    with (hubs[0].directory / "hub.toml").open("a") as config:
+        config.write(
+            f"[backup]\nurl = 's3://bucket'\nendpoint = 'http://{reserve_address(stack)}'\n"
+            f"recipients = ['{recipient}']\ninterval = '1s'\n"
+        )
     run_zoweave(
         *("node", "replica", "add", alice.directory, deployment.directory / "standby", "--name=b"),
         *(f"--{option}={reserve_address(stack)}" for option in ("address", "own-address")),
@@ -127,5 +134,5 @@ def test_real_faults_activate_every_rule_and_fill_every_panel(
     hubs[0].start()
     restart = subprocess.Popen([EXECUTABLE, "node", "run", alice.directory])
     stack.callback(stack.enter_context(restart).kill)
-    wait_for_rules("NotReady", "NoPrimary", "ReplicaWaiting")
+    wait_for_rules("NotReady", "NoPrimary", "ReplicaWaiting", "BackupOverdue")
     assert tested_rules == set(re.findall(r"alert: (\w+)", RULES))

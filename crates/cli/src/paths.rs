@@ -19,7 +19,7 @@ pub fn require_local_paths(command: Command) -> Command {
     command.mut_args(replace_parser).mut_subcommands(require_local_paths)
 }
 
-fn check_local_path(path: PathBuf) -> Result<PathBuf, String> {
+pub fn check_local_path(path: PathBuf) -> Result<PathBuf, String> {
     let text = path.to_string_lossy();
     let problem = match text.split('/').next().unwrap_or_default() {
         "-" => "this argument does not support stdin or stdout",

@@ -11,6 +11,7 @@ use zoweave_protocol::federation::{FederationError, FederationFile};
 use zoweave_protocol::settings::{SettingError, SettingOverrides};
 use zoweave_protocol::{Federation, HubId, Settings};
 
+pub use crate::backup_config::BackupConfig;
 use crate::files;
 use crate::logging::LogFormat;
 use crate::monitoring::WebhookUrl;
@@ -126,6 +127,7 @@ pub struct CommonConfig {
     /// Addresses by lowercase hub name, which replace those of the federation file.
     pub peer_addresses: BTreeMap<String, String>,
     pub alert_webhook: Option<WebhookUrl>,
+    pub backup: Option<BackupConfig>,
     /// For tests: a file with a signed number of milliseconds that is added to the wall clock.
     pub clock_offset_file: Option<PathBuf>,
 }
@@ -203,6 +205,7 @@ impl CommonConfig {
                 .map(|(name, address)| (name.to_ascii_lowercase(), address))
                 .collect(),
             alert_webhook: file.take_optional("alert_webhook")?,
+            backup: file.take_optional("backup")?,
             clock_offset_file: clock_offset_file.map(|path| file.path.with_file_name(path)),
         })
     }

@@ -2,6 +2,7 @@
 
 pub mod alerts;
 pub mod allocator;
+mod backup_config;
 pub mod config;
 pub mod descriptors;
 pub mod dialer;
@@ -12,6 +13,7 @@ pub mod federation;
 pub mod files;
 pub mod flow_control;
 pub mod http;
+pub mod https_connector;
 pub mod logging;
 pub mod machine;
 pub mod monitoring;

@@ -11,7 +11,7 @@ use zoweave_hub::server::{HubDirectory, NewHub, run_hub};
 use zoweave_hub::status::HubStatus;
 use zoweave_runtime::http::format_local_url;
 
-use super::backup::{BackupArguments, Owner, RestoreArguments};
+use super::backup::{BackupArguments, RestoreArguments, Subject, spawn_backups};
 use super::drain::set_drained;
 use super::federation::LocationArguments;
 use super::hub_alerts::print_alerts;
@@ -100,13 +100,8 @@ impl HubCommand {
         match self {
             Self::Init(arguments) => create_hub(arguments, output),
             Self::Backup(arguments) => {
-                let directory = HubDirectory::load(&arguments.directory)?;
-                arguments.create_backup(
-                    Owner::Hub(directory.read_key()?.public_key().into()),
-                    &directory.common.data_directory,
-                    false,
-                    output,
-                )
+                let subject = Subject::Hub(HubDirectory::load(&arguments.directory)?);
+                arguments.create_backup(&subject, output).await
             }
             Self::Restore(arguments) => restore_hub(arguments, output).await,
             Self::Run(arguments) => run_server(arguments).await,
@@ -140,6 +135,7 @@ async fn run_server(arguments: RunArguments) -> Result<()> {
     let (path, data_path) = (&arguments.directory, &directory.common.data_directory);
     let mut observer = HubObserver::new(AdminClient::new(&directory)?);
     if run_previous_release(path, data_path, Some(&mut observer), stop_signal.as_mut()).await? {
+        let _backups = spawn_backups(Subject::Hub(directory.clone()), path)?;
         run_hub(directory, observer.predecessor, stop_signal).await?;
     }
     Ok(())
@@ -184,12 +180,7 @@ fn create_hub(arguments: InitArguments, output: Output) -> Result<()> {
 
 async fn restore_hub(arguments: RestoreArguments, output: Output) -> Result<()> {
     let directory = HubDirectory::load(&arguments.directory)?;
-    arguments.restore_backup(
-        Owner::Hub(directory.read_key()?.public_key().into()),
-        &[],
-        &directory.common.data_directory,
-        output,
-    )?;
+    arguments.restore_backup(&Subject::Hub(directory.clone()), output).await?;
     if arguments.should_wait() {
         print_status(&directory, true, output).await?;
     }

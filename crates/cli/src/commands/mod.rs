@@ -156,7 +156,7 @@ impl Command {
             Self::Node(command) => command.run(output).await?,
             Self::Hub(command) => command.run(output).await?,
             Self::Doctor(command) => return command.run(output).await,
-            Self::Backup(command) => command.run(output)?,
+            Self::Backup(command) => command.run(output).await?,
             Self::Upgrade(command) => command.run(output).await?,
             Self::Log(command) => return command.run(output).await,
             Self::Evidence(command) => return command.run(output).await,

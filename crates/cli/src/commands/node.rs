@@ -7,11 +7,10 @@ use std::pin::pin;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use zoweave_client::types::{AgentInfo, AgentState, NodeStatus, ReplicaRole, ReplicationStatus};
-use zoweave_node::keyring::FileKeyring;
 use zoweave_node::server::{NodeDirectory, run_node};
 use zoweave_runtime::{config, files, http};
 
-use super::backup::{BackupArguments, Owner, RestoreArguments};
+use super::backup::{BackupArguments, RestoreArguments, Subject, spawn_backups};
 use super::doctor::evacuation::compute_time_left;
 use super::recovery_progress::wait_for_node;
 use super::replica::{format_replicas, read_status};
@@ -69,13 +68,8 @@ impl NodeCommand {
         match self {
             Self::Init(arguments) => create_node(arguments, output),
             Self::Backup(arguments) => {
-                let directory = NodeDirectory::load(&arguments.directory)?;
-                arguments.create_backup(
-                    read_owner(&directory)?,
-                    &directory.common.data_directory,
-                    directory.has_replicas()? && !directory.awaits_first_term(),
-                    output,
-                )
+                let subject = Subject::Node(NodeDirectory::load(&arguments.directory)?);
+                arguments.create_backup(&subject, output).await
             }
             Self::Restore(arguments) => restore_node(arguments, output).await,
             Self::Run(arguments) => run_server(arguments).await,
@@ -95,6 +89,7 @@ async fn run_server(arguments: RunArguments) -> Result<()> {
     let mut stop_signal = pin!(arguments.set_up_process(&directory.common)?);
     let (path, data_path) = (&arguments.directory, &directory.common.data_directory);
     if run_previous_release(path, data_path, None, stop_signal.as_mut()).await? {
+        let _backups = spawn_backups(Subject::Node(directory.clone()), path)?;
         run_node(directory, stop_signal).await?;
     }
     Ok(())
@@ -119,19 +114,9 @@ fn create_node(arguments: InitArguments, output: Output) -> Result<()> {
         .print(&json!({ "url": url, "rotation_secret_file": secret_path.to_string_lossy() }), text)
 }
 
-fn read_owner(directory: &NodeDirectory) -> Result<Owner> {
-    Ok(Owner::Node(FileKeyring::new(&directory.common.secrets_directory).load_owner_tags()?))
-}
-
 async fn restore_node(arguments: RestoreArguments, output: Output) -> Result<()> {
     let directory = NodeDirectory::load(&arguments.directory)?;
-    let own_agents = FileKeyring::new(&directory.common.secrets_directory).list_rekeyed_agents();
-    arguments.restore_backup(
-        read_owner(&directory)?,
-        &own_agents,
-        &directory.common.data_directory,
-        output,
-    )?;
+    arguments.restore_backup(&Subject::Node(directory.clone()), output).await?;
     if directory.has_replicas()? {
         eprintln!(
             "It will join the active replica, and drop this data. To run the agents on it instead, \

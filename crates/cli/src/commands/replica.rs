@@ -90,7 +90,7 @@ pub async fn require_active_replica(directory: &NodeDirectory) -> Result<Option<
     if !directory.has_replicas()? || directory.awaits_first_term() {
         return Ok(None);
     }
-    let status = (read_status(directory, None).await)
+    let status = (directory.create_client()?.get_replicas().await)
         .context("the node has standbys, so this command needs its running active replica")?;
     let active = status.replicas.iter().find(|replica| replica.role == Some(ReplicaRole::Active));
     let remedy =
@@ -189,7 +189,7 @@ pub async fn read_status(
 /// The node is unavailable while it restarts with or without replicas.
 ///
 /// It fails in another term than `term`, since the replica may have got another's secrets in between.
-async fn reload_replicas(directory: &NodeDirectory, term: Option<u64>) -> Result<()> {
+pub async fn reload_replicas(directory: &NodeDirectory, term: Option<u64>) -> Result<()> {
     let (client, mut last_error) = (directory.create_client()?, None);
     let repeat_call = async {
         loop {

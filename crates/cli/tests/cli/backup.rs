@@ -220,7 +220,13 @@ fn path_that_is_not_local_is_refused_and_creates_nothing() {
     ];
     for path in ["s3://bucket/key", "file:///backup", "user@host:/backup", "-", "~/backup"] {
         for command in commands.map(|command| command.replace("PATH", path)) {
-            assert_command_fails(directory.path(), &command, "expected a local path");
+            let takes_bucket = command.contains("backup ") || command.contains("restore ");
+            let expected = match path.starts_with("s3:") && takes_bucket {
+                true if command.contains("verify") => "needs --directory",
+                true => ".toml does not exist",
+                false => "expected a local path",
+            };
+            assert_command_fails(directory.path(), &command, expected);
         }
     }
     assert_eq!(list_entries(directory.path()), BTreeSet::new());

@@ -2,6 +2,7 @@
 
 mod a2a_outages;
 mod backup;
+mod buckets;
 mod capabilities;
 mod client_commands;
 mod demo;

@@ -337,15 +337,15 @@ async fn agent_at_another_hub_is_taken_over_and_moves_back() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn backup_of_a_standby_restores_the_node_unless_its_copy_is_missing() {
+async fn backup_of_the_active_replica_restores_the_node_at_a_standby() {
     let mut node = ReplicatedNode::start(1).await;
     node.run_command("node status standby-1 --wait");
-    node.run_command("node backup standby-1 backup");
+    node.assert_command_fails("node backup standby-1 backup", "the active replica; that is main");
+    node.run_command("node backup node-0 backup");
     for index in [1, 0] {
         node.get_replica(index).process.stop().await.unwrap();
     }
-    node.run_command("node restore standby-1 --empty");
-    node.assert_command_fails("node backup standby-1 empty-backup", "no whole copy");
+    node.assert_command_fails("node backup standby-1 old-backup", "its running active replica");
 
     node.run_command("node restore standby-1 backup");
     node.get_replica(1).process.start().unwrap();

@@ -19,7 +19,6 @@ use std::time::Duration;
 use zoweave_client::types::{ApiError, ErrorCode, ReplicaRole, ReplicationStatus};
 use zoweave_protocol::Instant;
 use zoweave_protocol::wire::replica::CommitPosition;
-use zoweave_runtime::Store;
 use zoweave_runtime::machine::{Input, Io, Machine};
 use zoweave_runtime::store::CommitNumber;
 
@@ -123,11 +122,6 @@ pub(crate) fn request_replicated_commit(io: &mut Io<Reply>) -> CommitNumber {
     // The end of the step writes the real position.
     io.store.put(&POSITION, &(), &CommitPosition::default());
     io.request_sync()
-}
-
-/// Whether `store` is a replica's, and has all rows of one commit.
-pub fn is_member_store(store: &Store) -> bool {
-    matches!(Membership::load(store), Some(Membership::Member(_)))
 }
 
 pub(crate) fn build_not_active_error() -> ApiError {

@@ -16,6 +16,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::register::RegisterLocation;
 use zoweave_protocol::{Digest, Name, Timestamp, codec};
+use zoweave_runtime::config::BackupConfig;
 use zoweave_runtime::files;
 
 use super::directory::INVITATION_FILE;
@@ -29,11 +30,12 @@ use crate::keyring::{
 use crate::replication::{ReplicaList, SecretStorage};
 
 /// In the order of their installation: a secret's tag precedes its removal.
-const WHOLE_FILES: [&str; 6] = [
+const WHOLE_FILES: [&str; 7] = [
     EXPORTED_TAGS_FILE_NAME,
     SECRET_FILE_NAME,
     INVITATION_FILE,
     FALLBACK_FILE_NAME,
+    BackupConfig::CREDENTIALS_FILE,
     REPLICA_LIST_FILE,
     DEFAULT_TOKEN_FILE,
 ];

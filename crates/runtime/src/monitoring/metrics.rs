@@ -68,6 +68,14 @@ impl Metrics {
             metrics.add_gauge("disk_available_bytes", "Free data disk space", disk.available_bytes);
             metrics.add_gauge("disk_size_bytes", "Size of the data disk", disk.total_bytes);
         }
+        if let Some(backup) = &config.backup
+            && let Some(time) = backup.get_last_time()
+        {
+            let age = Timestamp::from(std::time::SystemTime::now()).duration_since(time);
+            metrics.add_gauge("backup_age_seconds", "Age of the latest backup", age.as_secs());
+            let interval = backup.interval.as_secs();
+            metrics.add_gauge("backup_interval_seconds", "Time between backups", interval);
+        }
         if let Some(byte_count) = read_resident_bytes() {
             metrics.add_gauge("resident_memory_bytes", "Resident memory", byte_count);
         }

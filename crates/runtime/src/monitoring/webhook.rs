@@ -6,16 +6,14 @@
 use std::collections::BTreeMap;
 use std::error::Error;
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use hyper::header::{CONTENT_TYPE, USER_AGENT};
 use hyper::{Request, Uri};
-use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
-use rustls::{ClientConfig, RootCertStore};
 use tokio::task::JoinSet;
 
 use crate::alerts::NumberedAlert;
@@ -61,22 +59,11 @@ pub struct Webhook {
 impl Webhook {
     /// Fails if `url` needs TLS and the system has no root certificates.
     pub fn new(url: WebhookUrl, source: String) -> io::Result<Self> {
-        let provider = Arc::new(crate::random::build_tls_provider());
-        let builder = HttpsConnectorBuilder::new();
-        let builder = if url.0.scheme_str() == Some("https") {
-            builder.with_provider_and_native_roots(provider).map_err(|error| {
-                io::Error::other(format!("alert_webhook needs root certificates: {error}"))
-            })?
-        } else {
-            let config = ClientConfig::builder_with_provider(provider)
-                .with_safe_default_protocol_versions()
-                .map_err(io::Error::other)?
-                .with_root_certificates(RootCertStore::empty());
-            builder.with_tls_config(config.with_no_client_auth())
-        };
-        let client = Client::builder(TokioExecutor::new())
-            .pool_max_idle_per_host(0)
-            .build(builder.https_or_http().enable_http1().build());
+        let connector =
+            crate::https_connector::build_https_connector(url.0.scheme_str() == Some("https"))
+                .map_err(|error| io::Error::other(format!("alert_webhook {error}")))?;
+        let client =
+            Client::builder(TokioExecutor::new()).pool_max_idle_per_host(0).build(connector);
         Ok(Self { client, url, source })
     }
 

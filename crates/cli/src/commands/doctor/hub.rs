@@ -7,8 +7,9 @@ use zoweave_hub::HubConfig;
 use zoweave_hub::server::HubDirectory;
 
 use super::report::Report;
-use super::{host, network, run_probe};
+use super::{backup, host, network, run_probe};
 use crate::admin_client::AdminClient;
+use crate::commands::backup::Subject;
 
 pub async fn check_hub(report: &mut Report, path: &Path) {
     let (directory, config, admin) = match load_hub(path) {
@@ -18,6 +19,7 @@ pub async fn check_hub(report: &mut Report, path: &Path) {
     host::check_configuration(report, "admin_listen", directory.admin_listen);
     host::check_file_modes(report, &directory.common);
     host::check_disk(report, &directory.common.data_directory);
+    backup::check_backups(report, &Subject::Hub(directory.clone())).await;
     check_process(report, &admin).await;
     let hub = config.key.public_key().into();
     network::check_group(report, &directory.common, config.federation, hub).await;

@@ -1,5 +1,6 @@
 //! `zoweave doctor`: finds problems of a hub or node, running or not, and says what to do.
 
+mod backup;
 pub mod evacuation;
 mod host;
 mod hub;

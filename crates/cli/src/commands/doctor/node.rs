@@ -11,7 +11,8 @@ use zoweave_node::server::NodeDirectory;
 use zoweave_protocol::AlertKind;
 
 use super::report::Report;
-use super::{evacuation, host, mail, network, replicas, run_probe};
+use super::{backup, evacuation, host, mail, network, replicas, run_probe};
+use crate::commands::backup::Subject;
 
 pub async fn check_node(report: &mut Report, path: &Path) {
     let (directory, config, client) = match load_node(path) {
@@ -21,6 +22,7 @@ pub async fn check_node(report: &mut Report, path: &Path) {
     host::check_configuration(report, "listen", directory.listen);
     host::check_file_modes(report, &directory.common);
     host::check_disk(report, &directory.common.data_directory);
+    backup::check_backups(report, &Subject::Node(directory.clone())).await;
     let read_status = async {
         if directory.has_replicas()? {
             let status = client.get_replicas().await?;

@@ -9,6 +9,7 @@ use super::compaction::write_memtable;
 use super::directory::DataDirectory;
 use super::encoding::{decode_bytes, encode_length};
 use super::log::LogFile;
+use super::memtable::Memtable;
 use super::merge::MergedCursor;
 use super::recovery::RecoveredLog;
 use super::run::{NewRun, RunWriter, Value};
@@ -38,8 +39,7 @@ pub enum CopySource {
 /// Writes the store in `source`, as of one commit, to the empty directory `target`, and verifies
 /// every row. It only reads `source`, and needs no cooperation from a process that has it open.
 pub fn copy_store(source: &Path, target: &Path, kind: CopySource) -> Result<(), StoreError> {
-    let (source, target) = (open_source(source), DataDirectory::from_path(target, 0));
-    let target = Arc::new(DataDirectory { max_cached_bytes: MAX_CACHED_BYTES, ..target });
+    let (source, target) = (open_source(source), create_target(target));
     // Read before the rows: a migration tolerates an outdated version, but not a premature one.
     let format_version = source.read_format_version()?;
     let (tree, RecoveredLog { previous, current, .. }) = take_snapshot(&source)?;
@@ -94,17 +94,26 @@ pub fn verify_store(path: &Path) -> Result<u32, StoreError> {
     for contents in previous.into_iter().chain([current]) {
         contents.replay()?;
     }
-    read_rows(tree, CopySource::Backup, |_| Ok(()))?;
+    read_rows(tree, &[], CopySource::Backup, |_| Ok(()))?;
     Ok(format_version)
 }
 
 /// All its segments stay open, so that they stay readable when their process deletes them.
-fn open_source(path: &Path) -> Arc<DataDirectory> {
+pub(super) fn open_source(path: &Path) -> Arc<DataDirectory> {
     crate::process::raise_descriptor_limit();
     Arc::new(DataDirectory::from_path(path, usize::MAX))
 }
 
-fn take_snapshot(directory: &Arc<DataDirectory>) -> Result<(Tree, RecoveredLog), StoreError> {
+pub(super) fn create_target(path: &Path) -> Arc<DataDirectory> {
+    Arc::new(DataDirectory {
+        max_cached_bytes: MAX_CACHED_BYTES,
+        ..DataDirectory::from_path(path, 0)
+    })
+}
+
+pub(super) fn take_snapshot(
+    directory: &Arc<DataDirectory>,
+) -> Result<(Tree, RecoveredLog), StoreError> {
     let read_files = || {
         let tree = Tree::load(directory)?;
         RecoveredLog::read(directory, &tree).map(|log| (tree, log))
@@ -120,7 +129,8 @@ fn copy_runs(
 ) -> Result<Option<NewRun>, StoreError> {
     let (sender, batches) = sync_channel(MAX_QUEUED_BATCH_COUNT);
     let send_batch = move |batch| sender.send(batch).map_err(std::io::Error::other);
-    let reader = std::thread::Builder::new().spawn(move || read_rows(tree, kind, send_batch))?;
+    let reader =
+        std::thread::Builder::new().spawn(move || read_rows(tree, &[], kind, send_batch))?;
     let mut writer = RunWriter::new(target);
     for batch in batches {
         let fields = &mut batch.as_slice();
@@ -132,14 +142,22 @@ fn copy_runs(
     writer.finish()
 }
 
-/// Sends the rows in key order, as keys and values with length prefixes.
-fn read_rows(
+/// Sends the rows in key order, as keys and values with length prefixes. `memtables` are newer than
+/// `tree`, and newest first.
+pub(super) fn read_rows(
     tree: Tree,
+    memtables: &[Memtable],
     kind: CopySource,
-    send_batch: impl Fn(Vec<u8>) -> std::io::Result<()>,
+    mut send_batch: impl FnMut(Vec<u8>) -> std::io::Result<()>,
 ) -> Result<(), StoreError> {
     let (reader, range) = (TreeReader::new_sequential(Arc::new(tree)), KeyRange::all_tables());
-    let cursors = reader.open_cursors(&range, Direction::Ascending);
+    let tables = Vec::from_iter(
+        memtables
+            .iter()
+            .flat_map(|rows| (0..=u8::MAX).filter_map(|number| rows.sort_table(number))),
+    );
+    let cursors = (tables.iter().map(|table| table.open_cursor(&range, Direction::Ascending)))
+        .chain(reader.open_cursors(&range, Direction::Ascending));
     let mut cursor = MergedCursor::new(cursors, Direction::Ascending)?;
     let mut batch = Vec::new();
     while let Some((key, value)) = cursor.read_row()? {

@@ -14,6 +14,7 @@ mod compaction;
 mod directory;
 mod empty_ranges;
 pub(super) mod encoding;
+mod export;
 mod file_system;
 mod filter;
 mod log;
@@ -39,6 +40,7 @@ use std::path::Path;
 
 pub use self::backup::{CopySource, copy_store, link_store, mark_store_restored, verify_store};
 pub use self::directory::{DataDirectory, FORMAT_VERSION};
+pub use self::export::{export_store, import_store, verify_export};
 use self::file_system::LocalDirectory;
 pub use self::file_system::{FileSystem, OpenMode, StoreFile};
 pub use self::replacement::{REPLACED_DIRECTORY, replace_store};

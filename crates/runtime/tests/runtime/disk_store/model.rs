@@ -1,8 +1,11 @@
 //! Random operation sequences, compared with ordered maps. Compactions run in the background.
 
+use std::path::Path;
+
 use proptest::prelude::*;
 use tempfile::TempDir;
-use zoweave_runtime::store::disk::{CopySource, copy_store};
+use zoweave_runtime::store::StoreError;
+use zoweave_runtime::store::disk::{CopySource, copy_store, export_store, import_store};
 
 use super::{Fixture, RowKey, TABLES, read_all_rows, read_stored_rows};
 
@@ -73,6 +76,9 @@ async fn run_operations(operations: Vec<Operation>) {
             Operation::BackUpAndRestore => {
                 let ((source, model), target) = (fixture.close().await, TempDir::new().unwrap());
                 copy_store(source.path(), target.path(), CopySource::Backup).unwrap();
+                let imported = TempDir::new().unwrap();
+                copy_through_stream(source.path(), imported.path()).unwrap();
+                assert!(read_stored_rows(imported.path()).unwrap() == model);
                 fixture = Fixture::open((target, model));
             }
         }
@@ -80,6 +86,12 @@ async fn run_operations(operations: Vec<Operation>) {
     assert!(read_all_rows(&fixture.store) == fixture.model);
     assert_eq!(fixture.store.error(), None);
     fixture.close().await;
+}
+
+fn copy_through_stream(source: &Path, target: &Path) -> Result<(), StoreError> {
+    let mut bytes = Vec::new();
+    export_store(source, &mut bytes)?;
+    import_store(&mut bytes.as_slice(), target)
 }
 
 fn check_reads(Fixture { store, model, .. }: &Fixture, key: RowKey, limit: usize) {
@@ -99,10 +111,14 @@ fn check_reads(Fixture { store, model, .. }: &Fixture, key: RowKey, limit: usize
 #[tokio::test]
 async fn online_copy_equals_the_store_at_some_commit_during_the_copy() {
     let (mut fixture, mut seeds) = (Fixture::new(), 0..);
-    for _ in 0..10 {
+    for round in 0..20 {
         let (source, target) = (fixture.directory.path().to_owned(), TempDir::new().unwrap());
         let copy = std::thread::spawn(move || {
-            copy_store(&source, target.path(), CopySource::DataDirectory).map(|()| target)
+            let result = match round % 2 {
+                0 => copy_store(&source, target.path(), CopySource::DataDirectory),
+                _ => copy_through_stream(&source, target.path()),
+            };
+            result.map(|()| target)
         });
         let mut models = vec![fixture.model.clone()];
         fixture.writer.start_checkpoint();
