@@ -48,6 +48,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [broadcast](broadcast.md) | Spreading rotations by a tree, direct fan-out, or both |
 | [federation-changes](federation-changes.md) | Changing groups without consensus |
 | [placement](placement.md) | Majorities within an area, or spread over the areas |
+| [capacity](capacity.md) | Giving large groups large cosigners |
 | [capabilities](capabilities.md) | Extending the protocol without another wire version |
 | [renewals](renewals.md) | Renewing every notice under one certificate |
 | [revocations](revocations.md) | Revocations and blocks that survive a restore |

@@ -9,11 +9,12 @@ use anyhow::{Context, Result};
 use zoweave_hub::health::Severity;
 use zoweave_hub::server::{HubDirectory, NewHub, run_hub};
 use zoweave_hub::status::HubStatus;
+use zoweave_protocol::federation::{HubLocation, HubSize};
 use zoweave_runtime::http::format_local_url;
 
 use super::backup::{BackupArguments, RestoreArguments, Subject, spawn_backups};
 use super::drain::set_drained;
-use super::federation::LocationArguments;
+use super::federation::{LocationArguments, SizeArguments};
 use super::hub_alerts::print_alerts;
 use super::invitation;
 use super::recovery_progress::wait_for_hub;
@@ -93,6 +94,8 @@ pub struct InitArguments {
     admin_listen: SocketAddr,
     #[command(flatten)]
     location: LocationArguments,
+    #[command(flatten)]
+    size: SizeArguments,
 }
 
 impl HubCommand {
@@ -142,8 +145,16 @@ async fn run_server(arguments: RunArguments) -> Result<()> {
 }
 
 fn create_hub(arguments: InitArguments, output: Output) -> Result<()> {
-    let InitArguments { directory: path, name, operator, listen, address, admin_listen, location } =
-        arguments;
+    let InitArguments {
+        directory: path,
+        name,
+        operator,
+        listen,
+        address,
+        admin_listen,
+        location,
+        size,
+    } = arguments;
     let dialable_listen = listen.filter(|listen| !listen.ip().is_unspecified());
     let address = (address.or(dialable_listen.map(|listen| listen.to_string())))
         .context("name the HOST:PORT at which other hosts reach this hub with --address")?;
@@ -158,7 +169,8 @@ fn create_hub(arguments: InitArguments, output: Output) -> Result<()> {
         _ => (Ipv6Addr::UNSPECIFIED, port.get()).into(),
     });
 
-    let (name, location) = (name.to_ascii_lowercase(), location.into());
+    let size = Some(HubSize::from(size)).filter(|size| !size.is_empty());
+    let (name, location) = (name.to_ascii_lowercase(), HubLocation { size, ..location.into() });
     let hub = NewHub { name, operator, address, location, listen, admin_listen };
     let descriptor = HubDirectory::create(&path, hub)?;
     let directory = HubDirectory::load(&path)?;

@@ -172,6 +172,36 @@ async fn majorities_move_into_their_areas_under_traffic() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn doctor_finds_a_small_cosigner_and_the_reassignment_replaces_it() {
+    let (federation, alice, _) = TestFederation::start_with_agents(7).await;
+    let directory = &federation.path().to_owned();
+    assert!(run_command(directory, "doctor hub-0").contains("have the capacity"));
+    assert_command_fails(
+        directory,
+        "federation set-size federation.json hub-1 --capacity 0",
+        "zero",
+    );
+
+    // No hub states its agents, so only the real counts of hub-0 and hub-1 exceed this.
+    let plan = plan_and_sign(directory, "set-size", "hub-1 --capacity 1");
+    assert!(plan.contains("capacity of hub-1: - -> 1"), "{plan}");
+    run_command(directory, PUBLISH);
+    let report = run_command(directory, "doctor hub-1");
+    assert!(report.contains("hub-1 is too small: its groups have 2 agents"), "{report}");
+
+    plan_and_sign(directory, "set-size", "hub-0 --agents 1000");
+    run_command(directory, PUBLISH);
+    assert!(run_command(directory, "doctor node-0").contains("1000 of them on hub-0"));
+    run_command(
+        directory,
+        "federation reassign-cosigners federation.json --maintainer-key maintainer.key",
+    );
+    let report = run_command(directory, "doctor node-0");
+    assert!(report.contains("have the capacity"), "{report}");
+    rotate_key(&alice).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn hub_is_emptied_and_removed_under_traffic() {
     let (mut federation, alice, bob) = TestFederation::start_with_agents(4).await;
     let traffic = Traffic::start(&alice, &bob);

@@ -9,7 +9,7 @@ use anyhow::Result;
 use foldhash::HashMap;
 use rayon::prelude::*;
 use zoweave_client::types::{Address, AgentInfo};
-use zoweave_protocol::federation::{FederationFile, HubLocation};
+use zoweave_protocol::federation::{FederationFile, HubLocation, HubSize};
 use zoweave_protocol::{
     AgentId, Federation, HubDescriptor, HubId, Invitation, InvitationId, Name, RotationSecret,
     SigningKey, Timestamp,
@@ -156,7 +156,11 @@ pub fn derive_agent_ids(seed: u64, topology: &Topology, node: u32) -> Vec<(u32, 
 fn build_location(plan: &Plan, hosts: Option<&Hosts>, hub: u32) -> HubLocation {
     let (area, host) = (plan.find_area(hub), plan.topology.get_host(ProcessKey::Hub(hub)));
     let region = hosts.and_then(|hosts| hosts.find_region(host)).map(str::to_owned);
+    let capacities = &plan.scenario.topology.hub_capacities;
+    let agents = plan.topology.find_hub_agents(hub).len() as u32;
+    let size = HubSize { agents, capacity: capacities.get(&hub.to_string()).copied() };
     HubLocation {
+        size: (!capacities.is_empty()).then_some(size),
         region: region.or_else(|| plan.topology.layout.get_hub_host(hub).region.clone()),
         area: area.filter(|_| plan.scenario.areas.has_area_hints).map(str::to_owned),
         failure_domain: None,

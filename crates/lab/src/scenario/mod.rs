@@ -79,6 +79,9 @@ pub struct TopologySection {
     pub hub_size_exponent: f64,
     #[serde(default)]
     pub hub_agents: BTreeMap<String, u32>,
+    /// With any entry, the federation file has each hub's size.
+    #[serde(default)]
+    pub hub_capacities: BTreeMap<String, NonZeroU32>,
     #[serde(default)]
     pub link_per_agent_hubs: Vec<u32>,
     pub history_length: Option<HistoryLength>,

@@ -73,10 +73,12 @@ fn validate_topology(topology: &TopologySection) -> Result<(), String> {
     for &hub in &topology.link_per_agent_hubs {
         require_hub_index("link_per_agent_hubs", hub, topology.hubs)?;
     }
-    for key in topology.hub_agents.keys() {
+    let keys = (topology.hub_agents.keys().map(|key| ("hub_agents", key)))
+        .chain(topology.hub_capacities.keys().map(|key| ("hub_capacities", key)));
+    for (table, key) in keys {
         let hub = key.parse().ok().filter(|hub: &u32| hub.to_string() == *key);
-        let hub = hub.ok_or_else(|| format!("hub_agents key {key:?} is not a hub index"))?;
-        require_hub_index("hub_agents", hub, topology.hubs)?;
+        let hub = hub.ok_or_else(|| format!("{table} key {key:?} is not a hub index"))?;
+        require_hub_index(table, hub, topology.hubs)?;
     }
     let exact_count: u64 = topology.hub_agents.values().copied().map(u64::from).sum();
     let has_other_hubs = topology.hub_agents.len() < topology.hubs as usize;

@@ -1,11 +1,15 @@
 //! Chooses cosigners. In order of priority, a group gets:
 //!
 //! 1. as many other operators as possible;
-//! 2. if its home hub has an area: at most two members per failure domain and per region, unless
+//! 2. hubs that have the capacity for its agents;
+//! 3. if its home hub has an area: at most two members per failure domain and per region, unless
 //!    that contains the whole area, and then five members in the area and one elsewhere;
-//! 3. one cosigner in its own region but in another failure domain, which can be its backup;
-//! 4. without an area: an even spread over regions, then over failure domains;
-//! 5. the hubs with the lowest load.
+//! 4. one cosigner in its own region but in another failure domain, which can be its backup;
+//! 5. without an area: an even spread over regions, then over failure domains;
+//! 6. the hubs with the lowest load.
+
+use std::cmp::Reverse;
+use std::ops::Range;
 
 use super::{FederationFile, HubEntry};
 use crate::collections::{HashMap, HashSet};
@@ -21,7 +25,7 @@ const MAX_COLOCATED_MEMBER_COUNT: usize = DEFAULT_COSIGNER_COUNT + 1 - MAJORITY_
 /// only hub of an area's third region would cosign for the whole area.
 const MAX_LOCAL_SEAT_COUNT: usize = 2 * DEFAULT_COSIGNER_COUNT;
 /// A seat moves for load alone only to a hub that has this many fewer other seats.
-const MIN_REBALANCED_SEAT_DIFFERENCE: isize = 2;
+const MIN_REBALANCED_SEAT_DIFFERENCE: i64 = 2;
 
 /// Hubs are identified by their index in `hubs`.
 pub(super) struct Assignment<'a> {
@@ -43,6 +47,10 @@ struct Candidate {
     is_area_one_failure_domain: bool,
     /// How many groups the hub cosigns for, by [`SeatKind`].
     seat_counts: [usize; 3],
+    agent_count: i64,
+    capacity: i64,
+    /// The agents of its groups, without the groups that exceed its capacity by themselves.
+    held_agent_count: i64,
 }
 
 /// A cosigner's relation to the home hub's area. Each kind is balanced separately.
@@ -56,9 +64,9 @@ enum SeatKind {
 /// What a hub would add to a group. The lowest rank is the best.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
-    /// The violations of rules 1 to 4, in order of priority.
-    penalties: [isize; 8],
-    seat_count: isize,
+    /// The violations of rules 1 to 5, in order of priority.
+    penalties: [i64; 10],
+    seat_count: i64,
 }
 
 impl<'a> Assignment<'a> {
@@ -73,6 +81,9 @@ impl<'a> Assignment<'a> {
             is_area_one_region: false,
             is_area_one_failure_domain: false,
             seat_counts: [0; 3],
+            agent_count: file.get_size(hub).agents.into(),
+            capacity: file.get_size(hub).get_capacity().into(),
+            held_agent_count: file.get_size(hub).agents.into(),
         };
         let described_hubs: Vec<_> = file.hubs.iter().map(describe_hub).collect();
         let add_area_facts = |hub: &Candidate| {
@@ -89,15 +100,20 @@ impl<'a> Assignment<'a> {
         let mut assignment = Self { hubs: &mut file.hubs, indexes, candidates };
         for home in 0..assignment.hubs.len() {
             for cosigner in assignment.find_indexes(&assignment.hubs[home].cosigners) {
-                *assignment.get_seat_count(home, cosigner) += 1;
+                let home = assignment.candidates[home];
+                assignment.candidates[cosigner].change_seats(&home, 1);
             }
         }
         assignment
     }
 
-    /// Gives the hub at index `home` `min(5, hub count - 1)` cosigners.
-    pub fn fill_group(&mut self, home: usize) {
-        while self.grow_group(home) {}
+    /// Gives each of `homes` `min(5, hub count - 1)` cosigners. The largest groups choose first.
+    pub fn fill_groups(&mut self, homes: Range<usize>) {
+        let mut homes = Vec::from_iter(homes);
+        homes.sort_by_key(|&home| Reverse(self.candidates[home].agent_count));
+        for home in homes {
+            while self.grow_group(home) {}
+        }
     }
 
     /// Adds one cosigner to a group that is below the default size, and returns whether it did.
@@ -124,7 +140,7 @@ impl<'a> Assignment<'a> {
             let kept: Vec<_> = cosigners.iter().copied().filter(|hub| *hub != removed).collect();
             let (new, added) = self.find_best_hub(home, &kept, &[removed])?;
             let mut incumbent = self.candidates[removed];
-            incumbent.seat_counts[incumbent.get_seat_kind(&self.candidates[home]) as usize] -= 1;
+            incumbent.change_seats(&self.candidates[home], -1);
             let old = incumbent.compute_rank(&self.list_members(home, &kept));
             let difference = Rank {
                 penalties: std::array::from_fn(|rule| new.penalties[rule] - old.penalties[rule]),
@@ -132,7 +148,7 @@ impl<'a> Assignment<'a> {
             };
             Some((difference, removed, added))
         };
-        let threshold = Rank { penalties: [0; 8], seat_count: -MIN_REBALANCED_SEAT_DIFFERENCE };
+        let threshold = Rank { penalties: [0; 10], seat_count: -MIN_REBALANCED_SEAT_DIFFERENCE };
         let best = cosigners.iter().filter_map(rate_replacement).min();
         let Some((_, removed, added)) = best.filter(|(difference, ..)| *difference <= threshold)
         else {
@@ -140,7 +156,8 @@ impl<'a> Assignment<'a> {
         };
         let removed_name = self.hubs[removed].name.clone();
         self.hubs[home].cosigners.retain(|name| *name != removed_name);
-        *self.get_seat_count(home, removed) -= 1;
+        let group = self.candidates[home];
+        self.candidates[removed].change_seats(&group, -1);
         self.append_cosigner(home, added);
         true
     }
@@ -160,7 +177,8 @@ impl<'a> Assignment<'a> {
     }
 
     fn append_cosigner(&mut self, home: usize, cosigner: usize) {
-        *self.get_seat_count(home, cosigner) += 1;
+        let group = self.candidates[home];
+        self.candidates[cosigner].change_seats(&group, 1);
         let name = self.hubs[cosigner].name.clone();
         self.hubs[home].cosigners.push(name);
     }
@@ -172,14 +190,29 @@ impl<'a> Assignment<'a> {
     fn find_indexes(&self, names: &[String]) -> Vec<usize> {
         names.iter().filter_map(|name| self.indexes.get(name).copied()).collect()
     }
-
-    fn get_seat_count(&mut self, home: usize, cosigner: usize) -> &mut usize {
-        let kind = self.candidates[cosigner].get_seat_kind(&self.candidates[home]);
-        &mut self.candidates[cosigner].seat_counts[kind as usize]
-    }
 }
 
 impl Candidate {
+    /// `difference` is 1 if this hub joins the group of `home`, and -1 if it leaves.
+    fn change_seats(&mut self, home: &Self, difference: i8) {
+        let seat_count = &mut self.seat_counts[self.get_seat_kind(home) as usize];
+        *seat_count = seat_count.saturating_add_signed(difference.into());
+        if home.agent_count <= self.capacity {
+            self.held_agent_count += i64::from(difference) * home.agent_count;
+        }
+    }
+
+    /// Returns by how many agents the group of `home` alone exceeds this hub's capacity, or else how many
+    /// it would add to the hub's excess. The first ignores the load, so that the later rules still
+    /// choose among hubs that are all too small.
+    fn compute_capacity_penalties(&self, home: &Self) -> [i64; 2] {
+        let excess_count = self.held_agent_count + home.agent_count - self.capacity;
+        match home.agent_count - self.capacity {
+            missing_count @ 1.. => [missing_count, 0],
+            _ => [0, excess_count.clamp(0, home.agent_count)],
+        }
+    }
+
     fn get_seat_kind(&self, home: &Self) -> SeatKind {
         match home.area {
             None => SeatKind::WithoutArea,
@@ -206,17 +239,8 @@ impl Candidate {
         let is_home_operator = usize::from(self.operator == home.operator);
         let kind = self.get_seat_kind(home);
         let seat_count = self.seat_counts[kind as usize];
-        let penalties = if kind == SeatKind::WithoutArea {
-            [
-                is_home_operator,
-                operator_count,
-                lacks_near_cosigner,
-                region_count,
-                domain_count,
-                0,
-                0,
-                0,
-            ]
+        let location_penalties = if kind == SeatKind::WithoutArea {
+            [lacks_near_cosigner, region_count, domain_count, 0, 0, 0]
         } else {
             let is_local = kind == SeatKind::Local;
             // The loss of a region or failure domain that contains the whole area is the area's loss.
@@ -226,8 +250,6 @@ impl Candidate {
                 && region_count >= MAX_COLOCATED_MEMBER_COUNT
                 && !(home.is_area_one_region && self.region == home.region);
             [
-                is_home_operator,
-                operator_count,
                 usize::from(is_domain_full),
                 usize::from(is_region_full),
                 usize::from(!is_local && local_count < MAJORITY_COUNT),
@@ -236,6 +258,10 @@ impl Candidate {
                 lacks_near_cosigner,
             ]
         };
-        Rank { penalties: penalties.map(usize::cast_signed), seat_count: seat_count.cast_signed() }
+        let mut penalties = [0; 10];
+        penalties[..2].copy_from_slice(&[is_home_operator as i64, operator_count as i64]);
+        penalties[2..4].copy_from_slice(&self.compute_capacity_penalties(home));
+        penalties[4..].copy_from_slice(&location_penalties.map(|penalty| penalty as i64));
+        Rank { penalties, seat_count: seat_count as i64 }
     }
 }

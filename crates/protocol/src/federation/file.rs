@@ -207,8 +207,7 @@ impl FederationFile {
     pub fn assign_founding_cosigners(&mut self) {
         self.hubs.iter_mut().for_each(|hub| hub.cosigners.clear());
         let homes = 0..self.hubs.len();
-        let mut assignment = Assignment::new(self);
-        homes.for_each(|home| assignment.fill_group(home));
+        Assignment::new(self).fill_groups(homes);
         self.signatures.clear();
     }
 
@@ -292,10 +291,13 @@ impl FederationFile {
         let locations = || self.locations.iter();
         let regions = locations().map(|(hub, hints)| (hub, &hints.region, &hints.failure_domain));
         let areas = locations().filter_map(|(hub, hints)| Some((hub, hints.area.as_ref()?)));
-        let is_last = self.former_names.is_empty();
+        let sizes = locations().filter_map(|(hub, hints)| Some((hub, hints.size?)));
+        let lacks_sizes = sizes.clone().next().is_none();
+        let is_last = self.former_names.is_empty() && lacks_sizes;
         let (regions, areas) = (collect_suffix(regions, is_last), collect_suffix(areas, is_last));
-        let names = collect_suffix(self.former_names.iter(), true);
-        (self.version, self.issued_at, &self.maintainers, &self.hubs, regions, areas, names)
+        let names = collect_suffix(self.former_names.iter(), lacks_sizes);
+        let sizes = collect_suffix(sizes, true);
+        (self.version, self.issued_at, &self.maintainers, &self.hubs, regions, areas, names, sizes)
     }
 }
 

@@ -2,10 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{FederationError, FederationFile, HubEntry};
+use super::{FederationError, FederationFile, HubEntry, HubSize};
 use crate::HubId;
 
-/// Values are free text, and are compared without regard to ASCII letter case.
+/// Names are free text, and are compared without regard to ASCII letter case.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct HubLocation {
@@ -15,6 +15,7 @@ pub struct HubLocation {
     pub region: Option<String>,
     /// Hubs of one failure domain, such as a rack or a site, can fail together.
     pub failure_domain: Option<String>,
+    pub size: Option<HubSize>,
 }
 
 impl HubLocation {
@@ -50,7 +51,13 @@ impl FederationFile {
         Ok(())
     }
 
+    /// Keeps the hub's size, unless `location` has one.
     pub(super) fn set_location(&mut self, hub: HubId, location: HubLocation) {
+        let size = location.size.or(self.locations.get(&hub).and_then(|hints| hints.size));
+        self.set_hints(hub, HubLocation { size, ..location });
+    }
+
+    pub(super) fn set_hints(&mut self, hub: HubId, location: HubLocation) {
         if location.is_empty() {
             self.locations.remove(&hub);
         } else {

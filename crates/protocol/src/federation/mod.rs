@@ -1,6 +1,7 @@
 //! The federation file: each hub's key, operator, address and cosigners, signed by the maintainers.
 
 mod assignment;
+mod capacity;
 mod file;
 mod location;
 mod planning;
@@ -11,6 +12,7 @@ mod tests;
 
 use std::sync::Arc;
 
+pub use self::capacity::{DEFAULT_CAPACITY, HubSize};
 pub use self::file::{
     FederationError, FederationFile, FormerGroup, FormerName, HubDescriptor, HubEntry, Maintainers,
 };

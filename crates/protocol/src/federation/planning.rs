@@ -1,7 +1,9 @@
 //! Turns a maintainer's request into a series of versions, each a safe step from the one before.
 
 use super::assignment::Assignment;
-use super::{FederationError, FederationFile, FormerName, HubDescriptor, HubLocation, Maintainers};
+use super::{
+    FederationError, FederationFile, FormerName, HubDescriptor, HubLocation, HubSize, Maintainers,
+};
 use crate::Timestamp;
 
 /// Hubs are named in any letter case.
@@ -27,6 +29,11 @@ pub enum FederationChange {
     SetArea {
         hubs: Vec<String>,
         area: String,
+    },
+    /// Changes no group, and no other hint.
+    SetSize {
+        hub: String,
+        size: HubSize,
     },
     /// Without a `replacement`, the best available hub is chosen.
     ReplaceCosigner {
@@ -74,6 +81,11 @@ impl FederationFile {
             FederationChange::SetArea { hubs, area } => {
                 let mut draft = self.clone();
                 draft.set_area(&hubs, &area)?;
+                plan.push_version(draft)?;
+            }
+            FederationChange::SetSize { hub, size } => {
+                let mut draft = self.clone();
+                draft.set_size(&hub, size)?;
                 plan.push_version(draft)?;
             }
             FederationChange::ReplaceCosigner { hub, cosigner, replacement } => {
@@ -149,8 +161,7 @@ impl Plan<'_> {
         };
         draft.append_hubs(descriptors);
         let new_hubs = old_hub_count..draft.hubs.len();
-        let mut assignment = Assignment::new(&mut draft);
-        new_hubs.for_each(|home| assignment.fill_group(home));
+        Assignment::new(&mut draft).fill_groups(new_hubs);
         grow_old_groups(&mut draft);
         loop {
             self.push_version(draft)?;

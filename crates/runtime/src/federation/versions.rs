@@ -39,7 +39,7 @@ pub const ADD_HUB_AREAS: Migration = Migration {
         batch.rewrite_rows(&VERSIONS_OF_FORMAT_2, |store, _, old| {
             let (version, issued_at, maintainers, hubs, locations, signatures) = old;
             let add_area = |(hub, (region, failure_domain))| {
-                (hub, HubLocation { area: None, region, failure_domain })
+                (hub, HubLocation { region, failure_domain, ..HubLocation::default() })
             };
             let locations = locations.into_iter().map(add_area).collect();
             let empty = FederationFile::new(maintainers, issued_at);

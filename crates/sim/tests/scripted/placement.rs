@@ -39,7 +39,7 @@ impl Fixture {
         let locate_hub = |hub| {
             let region = Some(format!("area{}", hub % AREA_COUNT));
             let area = region.clone().filter(|_| placement == Placement::Local);
-            HubLocation { area, region, failure_domain: None }
+            HubLocation { area, region, ..HubLocation::default() }
         };
         let mut simulation = Simulation::start(Options {
             seed,

@@ -6,6 +6,7 @@ use anyhow::Result;
 use zoweave_hub::HubConfig;
 use zoweave_hub::server::HubDirectory;
 
+use super::capacity::AgentCounts;
 use super::report::Report;
 use super::{backup, host, network, run_probe};
 use crate::admin_client::AdminClient;
@@ -20,9 +21,9 @@ pub async fn check_hub(report: &mut Report, path: &Path) {
     host::check_file_modes(report, &directory.common);
     host::check_disk(report, &directory.common.data_directory);
     backup::check_backups(report, &Subject::Hub(directory.clone())).await;
-    check_process(report, &admin).await;
+    let agent_counts = check_process(report, &admin).await;
     let hub = config.key.public_key().into();
-    network::check_group(report, &directory.common, config.federation, hub).await;
+    network::check_group(report, &directory.common, config.federation, hub, &agent_counts).await;
 }
 
 fn load_hub(path: &Path) -> Result<(HubDirectory, HubConfig, AdminClient)> {
@@ -31,15 +32,16 @@ fn load_hub(path: &Path) -> Result<(HubDirectory, HubConfig, AdminClient)> {
     Ok((directory, config, admin))
 }
 
-async fn check_process(report: &mut Report, admin: &AdminClient) {
+async fn check_process(report: &mut Report, admin: &AdminClient) -> AgentCounts {
     let status = match run_probe(admin.get_status()).await {
         Ok(status) => status,
         Err(error) => {
-            return report.add_error(
+            report.add_error(
                 "process",
                 error,
                 "read the hub's log, and start the hub if it has exited",
             );
+            return AgentCounts::new();
         }
     };
     status.findings.into_iter().for_each(|finding| report.add_hub_finding(finding));
@@ -48,4 +50,5 @@ async fn check_process(report: &mut Report, admin: &AdminClient) {
         let remedy = format!("read it with `zoweave hub alerts`; {}", kind.describe_action());
         report.add_warning("alerts", message, &remedy);
     }
+    status.groups.iter().map(|group| (group.home, group.agent_count)).collect()
 }

@@ -1,6 +1,7 @@
 //! `zoweave doctor`: finds problems of a hub or node, running or not, and says what to do.
 
 mod backup;
+mod capacity;
 pub mod evacuation;
 mod host;
 mod hub;

@@ -11,6 +11,7 @@ use zoweave_runtime::config::CommonConfig;
 use zoweave_runtime::federation::FederationClient;
 use zoweave_runtime::network::ClientLink;
 
+use super::capacity::{AgentCounts, check_capacity};
 use super::placement::check_placement;
 use super::report::Report;
 use super::run_probe;
@@ -21,6 +22,7 @@ pub async fn check_group(
     config: &CommonConfig,
     federation: Federation,
     home: HubId,
+    agent_counts: &AgentCounts,
 ) {
     let federation = fetch_latest_federation(config, federation, home).await;
     for name in config.list_unknown_peers(&federation) {
@@ -57,6 +59,7 @@ pub async fn check_group(
     }
     let round_trip_ms = home_report.and_then(|report| report.majority_round_trip_ms);
     check_placement(report, federation.file(), &members, round_trip_ms);
+    check_capacity(report, &federation, &members, agent_counts);
     check_clocks(report, &clock_offsets, config.settings.max_clock_skew);
 }
 

@@ -10,6 +10,7 @@ use zoweave_node::NodeConfig;
 use zoweave_node::server::NodeDirectory;
 use zoweave_protocol::AlertKind;
 
+use super::capacity::AgentCounts;
 use super::report::Report;
 use super::{backup, evacuation, host, mail, network, replicas, run_probe};
 use crate::commands::backup::Subject;
@@ -50,8 +51,14 @@ pub async fn check_node(report: &mut Report, path: &Path) {
     let home = config.read_default_hub();
     let check_mail =
         is_running.then(|| mail::check_mail(&client, &directory.common, &config.federation));
-    let check_group =
-        network::check_group(report, &directory.common, config.federation.clone(), home);
+    let no_counts = AgentCounts::new();
+    let check_group = network::check_group(
+        report,
+        &directory.common,
+        config.federation.clone(),
+        home,
+        &no_counts,
+    );
     match tokio::join!(OptionFuture::from(check_mail), check_group).0 {
         Some(Ok(mail_report)) => report.append_findings(mail_report),
         Some(Err(error)) => report.add_error("outbox", error, "read the node's log"),

@@ -6,11 +6,30 @@ use zoweave_protocol::{Federation, HubEntry};
 use super::plan::Plan;
 use crate::output::{escape_text, format_optional, format_rows};
 
-const FIELD_NAMES: [&str; 7] =
-    ["name", "operator", "address", "area", "region", "failure domain", "cosigners"];
+const FIELD_NAMES: [&str; 9] = [
+    "name",
+    "operator",
+    "address",
+    "area",
+    "region",
+    "failure domain",
+    "agents",
+    "capacity",
+    "cosigners",
+];
 
 pub fn describe_plan(plan: &Plan) -> String {
-    let header = ["HUB", "OPERATOR", "ADDRESS", "AREA", "REGION", "FAILURE DOMAIN", "COSIGNERS"];
+    let header = [
+        "HUB",
+        "OPERATOR",
+        "ADDRESS",
+        "AREA",
+        "REGION",
+        "FAILURE DOMAIN",
+        "AGENTS",
+        "CAPACITY",
+        "COSIGNERS",
+    ];
     let table = format_rows(header, plan.base.hubs.iter().map(|hub| list_fields(&plan.base, hub)));
     let verdict = match Federation::new(plan.base.clone()) {
         Ok(_) => format!("Version {} is signed and valid.", plan.base.version),
@@ -56,10 +75,12 @@ fn list_changes(previous: &FederationFile, next: &FederationFile) -> Vec<String>
     }
     for hub in &next.hubs {
         let Some(old) = previous.hubs.iter().find(|old| old.id == hub.id) else {
-            let [name, operator, address, area, region, domain, cosigners] = list_fields(next, hub);
+            let [name, operator, address, area, region, domain, agents, capacity, cosigners] =
+                list_fields(next, hub);
             changes.push(format!(
                 "add {name} of {operator} at {address}, key {}, cosigners {cosigners}, \
-                 area {area}, region {region}, failure domain {domain}",
+                 area {area}, region {region}, failure domain {domain}, \
+                 agents {agents}, capacity {capacity}",
                 hub.id
             ));
             continue;
@@ -74,7 +95,8 @@ fn list_changes(previous: &FederationFile, next: &FederationFile) -> Vec<String>
     changes
 }
 
-fn list_fields(file: &FederationFile, hub: &HubEntry) -> [String; 7] {
+fn list_fields(file: &FederationFile, hub: &HubEntry) -> [String; 9] {
+    let size = file.get_size(hub);
     [
         hub.name.clone(),
         hub.operator.clone(),
@@ -82,6 +104,8 @@ fn list_fields(file: &FederationFile, hub: &HubEntry) -> [String; 7] {
         format_optional(file.get_area(hub)),
         format_optional(file.get_region(hub)),
         file.get_failure_domain(hub),
+        format_optional((size.agents > 0).then_some(size.agents)),
+        format_optional(size.capacity),
         hub.cosigners.join(" "),
     ]
 }

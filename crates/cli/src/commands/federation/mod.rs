@@ -4,12 +4,15 @@ mod describe;
 mod plan;
 mod publish;
 
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::NonEmptyStringValueParser;
-use zoweave_protocol::federation::{FederationChange, FederationFile, HubLocation, Maintainers};
+use zoweave_protocol::federation::{
+    FederationChange, FederationFile, HubLocation, HubSize, Maintainers,
+};
 use zoweave_protocol::{HubDescriptor, PublicKey, SigningKey};
 use zoweave_runtime::files;
 
@@ -66,6 +69,13 @@ pub enum FederationCommand {
         area: String,
         #[arg(required = true)]
         hubs: Vec<String>,
+    },
+    /// Set the agents and the capacity of a hub; `reassign-cosigners` then gives large groups large hubs
+    SetSize {
+        file: PathBuf,
+        hub: String,
+        #[command(flatten)]
+        size: SizeArguments,
     },
     /// Choose the cosigners of every hub again, and replace at most one per group and version
     ReassignCosigners {
@@ -140,7 +150,23 @@ pub struct LocationArguments {
 
 impl From<LocationArguments> for HubLocation {
     fn from(LocationArguments { area, region, failure_domain }: LocationArguments) -> Self {
-        Self { area, region, failure_domain }
+        Self { area, region, failure_domain, size: None }
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct SizeArguments {
+    /// How many agents the hub is expected to have; its cosigners need the capacity for them
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    agents: u32,
+    /// How many agents its machine can hold, with those of the groups that it cosigns for [default: 250000]
+    #[arg(long, value_name = "COUNT")]
+    capacity: Option<NonZeroU32>,
+}
+
+impl From<SizeArguments> for HubSize {
+    fn from(SizeArguments { agents, capacity }: SizeArguments) -> Self {
+        Self { agents, capacity }
     }
 }
 
@@ -167,6 +193,9 @@ impl FederationCommand {
             )?,
             Self::SetArea { file, area, hubs } => {
                 plan_change(&file, FederationChange::SetArea { hubs, area })?
+            }
+            Self::SetSize { file, hub, size } => {
+                plan_change(&file, FederationChange::SetSize { hub, size: size.into() })?
             }
             Self::ReassignCosigners { file, maintainer_key, options } => {
                 reassign_cosigners(&file, maintainer_key.as_deref(), options).await?

@@ -128,6 +128,10 @@ impl Plan {
                 self.base.set_area(&hubs, &area)?;
                 self.base.assign_founding_cosigners()
             }
+            FederationChange::SetSize { hub, size } => {
+                self.base.set_size(&hub, size)?;
+                self.base.assign_founding_cosigners()
+            }
             FederationChange::ReassignCosigners => self.base.assign_founding_cosigners(),
             FederationChange::SetMaintainers(maintainers) => self.base.maintainers = maintainers,
             _ => bail!(

@@ -1,5 +1,6 @@
 //! Validation of federation files and of their successors.
 
+mod capacity;
 mod placement;
 
 use std::collections::BTreeSet;
@@ -61,7 +62,7 @@ fn each_group_has_a_near_cosigner_and_keeps_a_majority_without_any_one_region() 
         let describe_hub = |index| {
             let region = Some(format!("Region{}", index * region_count / hub_count));
             let failure_domain = Some(format!("site{}", index / 2));
-            let location = HubLocation { area: None, region, failure_domain };
+            let location = HubLocation { region, failure_domain, ..HubLocation::default() };
             HubDescriptor { location, ..build_descriptor(index, 25) }
         };
         let hubs = (0..hub_count).map(describe_hub).collect();

@@ -10,7 +10,7 @@ const EARLIER_FILE: &str = include_str!("release-0.3.json");
 /// Each item is an area, and has the hub count of each of its regions. A site has two hubs.
 type Layout<'a> = &'a [&'a [usize]];
 
-fn describe_hubs(layout: Layout, operator_count: usize) -> Vec<HubDescriptor> {
+pub(super) fn describe_hubs(layout: Layout, operator_count: usize) -> Vec<HubDescriptor> {
     let mut hubs = Vec::new();
     for (area, regions) in layout.iter().enumerate() {
         for (region, &hub_count) in regions.iter().enumerate() {
@@ -19,6 +19,7 @@ fn describe_hubs(layout: Layout, operator_count: usize) -> Vec<HubDescriptor> {
                     area: Some(format!("Area{area}")),
                     region: Some(format!("{area}-{region}")),
                     failure_domain: Some(format!("{area}-{region}-{}", index / 2)),
+                    size: None,
                 };
                 hubs.push(HubDescriptor {
                     location,
@@ -30,16 +31,16 @@ fn describe_hubs(layout: Layout, operator_count: usize) -> Vec<HubDescriptor> {
     hubs
 }
 
-fn found_federation(hubs: Vec<HubDescriptor>) -> Federation {
+pub(super) fn found_federation(hubs: Vec<HubDescriptor>) -> Federation {
     Federation::new(FederationFile::create_signed(hubs, &create_maintainer_key(), Timestamp(1)))
         .unwrap()
 }
 
-/// Founds the federation without areas, adds them, and returns each version of the reassignment.
+/// Founds the federation without areas and sizes, adds them, and returns each version of the reassignment.
 fn reassign_federation(hubs: Vec<HubDescriptor>) -> Vec<Federation> {
     let locations = hubs.iter().map(|hub| (hub.id, hub.location.clone())).collect();
     let clear_area = |mut hub: HubDescriptor| {
-        hub.location.area = None;
+        (hub.location.area, hub.location.size) = (None, None);
         hub
     };
     let spread = found_federation(hubs.into_iter().map(clear_area).collect());
@@ -50,7 +51,7 @@ fn reassign_federation(hubs: Vec<HubDescriptor>) -> Vec<Federation> {
     versions
 }
 
-fn place_both_ways(hubs: Vec<HubDescriptor>) -> [Federation; 2] {
+pub(super) fn place_both_ways(hubs: Vec<HubDescriptor>) -> [Federation; 2] {
     [found_federation(hubs.clone()), reassign_federation(hubs).pop().unwrap()]
 }
 
@@ -59,7 +60,7 @@ fn is_local(federation: &Federation, group: &Group, hub: HubId) -> bool {
     locations[&hub].area == locations[&group.home].area
 }
 
-fn list_local_member_counts(federation: &Federation) -> Vec<usize> {
+pub(super) fn list_local_member_counts(federation: &Federation) -> Vec<usize> {
     let count_members =
         |group: &Group| group.members().filter(|hub| is_local(federation, group, *hub)).count();
     federation.groups().map(count_members).collect()
