@@ -41,6 +41,7 @@ pub(super) struct StatusRequests {
 /// A pass over all agents, which can take several steps.
 #[derive(Default)]
 struct AgentScan {
+    stalled_revocation_count: usize,
     /// Those that preceded the pass.
     requests: Vec<RequestId>,
     next_index: usize,
@@ -67,6 +68,8 @@ impl AgentScan {
                 usize::from(agent.controller.is_rotating() || agent.controller.lacks_secret);
             let notice_time = agent.get_attached().map(|attached| attached.notice.issued_at());
             self.oldest_notice_time = self.oldest_notice_time.into_iter().chain(notice_time).min();
+            self.stalled_revocation_count +=
+                usize::from(services.identity.keys.is_revocation_stalled(agent.controller));
             if self.agent_reason.is_none() {
                 self.agent_reason = agent.explain_wait(services.links);
             }
@@ -187,8 +190,9 @@ impl Services<'_, '_> {
             has_rotation_secret,
             notices_expire_at: oldest_notice_time.map(|time| time + max_notice_age),
             can_evacuate: has_rotation_secret && fallbacks.is_ok_and(|list| !list.is_empty()),
-            rotation_secret_error: (self.identity.keys.diagnose_secrets(None))
-                .or_else(|| self.identity.keys.diagnose_missing_secret()),
+            rotation_secret_error: (self.identity.keys.diagnose_secrets(None)).or_else(|| {
+                self.identity.keys.diagnose_missing_secret(scan.stalled_revocation_count)
+            }),
             federation_version: self.context.federation.version().into(),
             agent_counts,
             rotating_agent_count,

@@ -37,9 +37,7 @@ pub(super) fn derive_keys(
     let is_attached = identity.list_agents().any(|agent| agent.is_attached());
     let keys = &mut identity.keys;
     let mut secrets = keys.list_own_secrets();
-    let owner_tags: HashSet<_> = (keys.iter().filter(|agent| !agent.is_permanently_inactive()))
-        .map(|agent| agent.registration().owner_tag)
-        .collect();
+    let owner_tags: HashSet<_> = keys.list_active_owner_tags().collect();
     // A replacement that reached no node leaves an unused secret in its file. Only an attach shows that the
     // agents' stored logs are current.
     let is_used = |secret: &RotationSecret| {

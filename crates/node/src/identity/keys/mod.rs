@@ -18,7 +18,7 @@ use std::ops::{Index, IndexMut};
 pub use zoweave_client::types::RecoveryCause;
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::delegation::DelegationChain;
-use zoweave_protocol::{AgentId, HubId, KeyEvent, KeyState, Name, RotationSecret};
+use zoweave_protocol::{AgentId, HubId, KeyEvent, KeyState, Name, OwnerTag, RotationSecret};
 
 pub use self::controller::{Controller, Phase, ResealingState};
 pub use self::permit::SigningPermit;
@@ -36,6 +36,8 @@ pub struct Keys {
     controllers: HashMap<AgentId, Controller>,
     ids_by_name: BTreeMap<Name, AgentId>,
     chains: HashMap<AgentId, DelegationChain>,
+    /// How many agents have each secret, inactive ones included.
+    owner_tag_counts: BTreeMap<OwnerTag, usize>,
     pub secrets: Secrets,
     /// Whether the hubs have listed no agent that the store lacks.
     pub has_all_agents: bool,
@@ -72,12 +74,23 @@ impl Keys {
         &self.ids_by_name
     }
 
+    /// Lists the tags of the secrets that an agent uses which can still become active. It usually
+    /// examines one agent.
+    pub fn list_active_owner_tags(&self) -> impl Iterator<Item = OwnerTag> {
+        let is_active = |&(&tag, &count): &(&OwnerTag, &usize)| {
+            let owned = self.iter().filter(|controller| controller.registration().owner_tag == tag);
+            owned.take(count).any(|controller| !controller.is_permanently_inactive())
+        };
+        self.owner_tag_counts.iter().filter(is_active).map(|(&tag, _)| tag)
+    }
+
     pub(super) fn load(context: &Context) -> Self {
         let rows = context.io.store.scan(&tables::AGENTS, .., usize::MAX);
         let mut keys = Self {
             controllers: HashMap::with_capacity_and_hasher(rows.len(), Default::default()),
             ids_by_name: BTreeMap::new(),
             chains: delegations::load_chains(&context.io.store),
+            owner_tag_counts: BTreeMap::new(),
             secrets: Secrets::load(context.config),
             has_all_agents: false,
             is_discovering: true,
@@ -183,6 +196,7 @@ impl Keys {
     }
 
     fn insert_controller(&mut self, controller: Controller) -> &Controller {
+        *self.owner_tag_counts.entry(controller.registration().owner_tag).or_default() += 1;
         self.ids_by_name.insert(controller.name().clone(), controller.id());
         self.controllers.entry(controller.id()).insert_entry(controller).into_mut()
     }

@@ -7,7 +7,7 @@
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::{AgentId, OwnerTag, Timestamp};
 
-use super::{Keys, Phase, RotationRequest};
+use super::{Controller, Keys, Phase, RotationRequest};
 use crate::keyring::writer::WriteOwner;
 use crate::keyring::{Change, JournalEntry};
 
@@ -149,17 +149,18 @@ impl Keys {
         (is_emergency || change.is_some()).then_some(request)
     }
 
-    /// Says what the node cannot finish until it gets a rotation secret.
-    pub fn diagnose_missing_secret(&self) -> Option<String> {
+    /// Whether the agent keeps a revoked key or secret until the node gets a rotation secret.
+    pub fn is_revocation_stalled(&self, controller: &Controller) -> bool {
         let revocations = &self.secrets.revocations;
-        let stalled =
-            self.iter().filter(|controller| controller.lacks_secret).filter(|controller| {
-                let is_revoked = revocations.is_secret_revoked(controller.registration().owner_tag)
-                    || revocations
-                        .is_key_revoked(controller.id(), controller.tip().sequence_number);
-                is_revoked && matches!(controller.phase(), Phase::Active)
-            });
-        let problem = match (stalled.count(), self.unnamed_agent_count) {
+        controller.lacks_secret
+            && matches!(controller.phase(), Phase::Active)
+            && (revocations.is_secret_revoked(controller.registration().owner_tag)
+                || revocations.is_key_revoked(controller.id(), controller.tip().sequence_number))
+    }
+
+    /// Says what the node cannot finish until it gets a rotation secret.
+    pub fn diagnose_missing_secret(&self, stalled_count: usize) -> Option<String> {
+        let problem = match (stalled_count, self.unnamed_agent_count) {
             (0, 0) => return None,
             (0, count) => format!("the hubs list {count} agents that the node's data lacks"),
             (count, _) => format!("{count} agents still have a revoked key or rotation secret"),

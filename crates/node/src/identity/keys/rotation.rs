@@ -415,6 +415,9 @@ impl Keys {
         self.limit_key_revocation(id, prior.tip.sequence_number);
         self.record_signed_rotation(id, tip.sequence_number);
 
+        let former_tag = self[id].registration().owner_tag;
+        *self.owner_tag_counts.get_mut(&former_tag).expect("each agent is counted") -= 1;
+        *self.owner_tag_counts.entry(registration.owner_tag).or_default() += 1;
         let controller = &mut self[id];
         controller.append_event(context, &event, keys);
         // The later sequence number also outranks whatever the holder of a revoked key registered.

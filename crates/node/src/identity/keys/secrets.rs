@@ -427,9 +427,7 @@ impl Keys {
             let tags: Vec<_> = secrets.iter().map(RotationSecret::derive_owner_tag).collect();
             let is_revoked = |tag: &OwnerTag| self.secrets.revocations.is_secret_revoked(*tag);
             let covers_agents =
-                (self.iter().filter(|controller| !controller.is_permanently_inactive()))
-                    .map(|controller| controller.registration().owner_tag)
-                    .all(|tag| tags.contains(&tag) || is_revoked(&tag));
+                self.list_active_owner_tags().all(|tag| tags.contains(&tag) || is_revoked(&tag));
             if covers_agents
                 && !tags.last().is_some_and(is_revoked)
                 && secrets.len() > own_secrets.len()
@@ -448,6 +446,9 @@ impl Keys {
             Ok(secrets) => secrets.iter().map(RotationSecret::derive_owner_tag).collect(),
             Err(error) => return Some(error.to_owned()),
         };
+        if self.list_active_owner_tags().all(|tag| tags.contains(&tag)) {
+            return None;
+        }
         let mut unmatched = self.iter().filter(|controller| {
             matches!(controller.phase(), Phase::Active)
                 && !tags.contains(&controller.registration().owner_tag)
