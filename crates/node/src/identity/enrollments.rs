@@ -22,6 +22,8 @@ const EVIDENCE_LIFETIME: Duration = Duration::from_secs(2);
 
 /// Paces the enrollments for which nothing waits.
 const RENEWAL_BATCH_SIZE: usize = 128;
+/// The batches start at this size and grow by one, since all nodes of a restored hub begin while it catches up.
+const FIRST_RENEWAL_BATCH_SIZE: usize = 8;
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
@@ -30,6 +32,8 @@ pub(super) struct Enrollments {
     /// After a cold start, the home hub withholds an agent's notice until the agent has logged in there.
     queued_agents: HashSet<AgentId>,
     next_renewal_time: Instant,
+    /// Since `queued_agents` was last empty.
+    renewal_batch_count: usize,
     /// These lack a notice for which something waits, so their enrollments are not paced.
     urgent_agents: Vec<AgentId>,
     /// The first sequence number that the home hub lacks, for each enrollment to be repeated.
@@ -171,15 +175,19 @@ impl Identity {
         // A hub that has only restarted takes its group back meanwhile.
         if was_empty {
             *next_renewal_time = now + LOGIN_RETRY_DELAY;
+            self.enrollments.renewal_batch_count = 0;
         }
     }
 
     fn pop_due_renewals(&mut self, now: Instant) -> Vec<AgentId> {
-        let Enrollments { queued_agents, next_renewal_time, .. } = &mut self.enrollments;
+        let Enrollments { queued_agents, next_renewal_time, renewal_batch_count, .. } =
+            &mut self.enrollments;
         if queued_agents.is_empty() || now < *next_renewal_time {
             return Vec::new();
         }
-        let first_index = queued_agents.len().saturating_sub(RENEWAL_BATCH_SIZE);
+        let batch_size = RENEWAL_BATCH_SIZE.min(FIRST_RENEWAL_BATCH_SIZE + *renewal_batch_count);
+        *renewal_batch_count += 1;
+        let first_index = queued_agents.len().saturating_sub(batch_size);
         // An acting primary holds the login of an agent that its group has lost.
         let is_active = |&id: &AgentId| {
             self.keys.get(id).is_some()

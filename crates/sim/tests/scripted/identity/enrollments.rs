@@ -411,6 +411,25 @@ fn returning_home_hub_first_signs_the_notices_that_mail_waits_for() {
 }
 
 #[test]
+fn idle_enrollments_start_slowly_and_cover_all_agents() {
+    const AGENT_COUNT: usize = 600;
+    let (mut simulation, _, _) = start_with_drained_hub();
+    create_agents(&mut simulation, AGENT_COUNT);
+    simulation.run_for(30 * SECOND);
+    simulation.stop_host(HUB, StopKind::Kill);
+    let count = sum_frames(&mut simulation, |receiver, frame| match frame {
+        Frame::Session(SessionFrame::Login(logins)) if receiver == HUB => logins.len(),
+        _ => 0,
+    });
+
+    simulation.start_host(HUB);
+    simulation.run_for(7 * SECOND);
+    assert!((1..AGENT_COUNT / 4).contains(&count.get()), "{} enrollments", count.get());
+    simulation.run_for(10 * SECOND);
+    assert!(count.get() >= AGENT_COUNT, "{} enrollments", count.get());
+}
+
+#[test]
 fn enrollments_that_mail_waits_for_are_signed_over_several_steps() {
     const AGENT_COUNT: usize = 1500;
     let (mut simulation, _, bob) = start_with_drained_hub();
