@@ -1,4 +1,4 @@
-//! Renews the notices of all agents under one certificate, every sixth of `notice_ttl`.
+//! Renews the notices of all agents every sixth of `notice_ttl`, under one certificate for each 8,192.
 //!
 //! A renewal is a round in pages, with tips but without records or events. An agent whose entry needs
 //! more than that, or whose index a signer excludes, goes into an ordinary round.
@@ -11,8 +11,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use zoweave_protocol::notice::{
-    EntrySet, MAX_RENEWAL_PAGE_COUNT, MAX_ROUND_ENTRY_COUNT, MerkleTree, RenewalTree,
-    RoundCertificate, RoundSignature,
+    EntrySet, MAX_ROUND_ENTRY_COUNT, MerkleTree, RenewalTree, RoundCertificate, RoundSignature,
 };
 use zoweave_protocol::wire::group::{GroupRequest, RenewalPage};
 use zoweave_protocol::{AgentId, AgentRecord, Group, HubId, Instant, Timestamp};
@@ -31,7 +30,10 @@ use crate::{Context, Event};
 /// The longest time until the hub renews after its start, after a failed renewal or after a step of
 /// its clock.
 const MAX_CHECK_INTERVAL: Duration = Duration::from_mins(1);
-/// Keeps a renewal under 3.5 MB/s per cosigner. 100,000 agents take 2 s.
+/// A rotation during a renewal excludes its index in every page. With this many, 2,500 rotations a second
+/// exclude a few indexes, where they would exclude all from one renewal of 500,000 agents.
+const MAX_PAGE_COUNT: usize = 32;
+/// Keeps a renewal under 3.5 MB/s per cosigner.
 const PAGE_INTERVAL: Duration = Duration::from_millis(5);
 /// Each agent's node gets its new notice, which costs ten times as much as the signing.
 const MAX_INSTALL_INTERVAL: Duration = PAGE_INTERVAL.saturating_mul(10);
@@ -42,7 +44,21 @@ pub(super) struct Renewals {
     /// The `issued_at` of the last renewal, unless another is needed regardless of that.
     last_issued_at: Option<Timestamp>,
     request_id: u64,
+    /// Present from the end of a pass's first renewal until that of its last.
+    pass: Option<Pass>,
     renewal: Option<Renewal>,
+}
+
+/// The renewals of consecutive ranges of agents, which together cover all.
+#[derive(Clone, Copy)]
+struct Pass {
+    /// The last agent that a page has passed.
+    cursor: Bound<AgentId>,
+    /// That of the first renewal.
+    issued_at: Timestamp,
+    /// Whether it omits an agent that has not logged in since a cold start.
+    has_withheld_agents: bool,
+    is_complete: bool,
 }
 
 struct Renewal {
@@ -54,12 +70,12 @@ struct Renewal {
     /// When the next page is due, or when the wait for cosignatures ends.
     due_at: Instant,
     stage: Stage,
-    /// Whether it omits an agent that has not logged in since a cold start.
-    has_withheld_agents: bool,
+    /// The pass, once this renewal has succeeded.
+    pass: Pass,
 }
 
 enum Stage {
-    Sending { cursor: Bound<AgentId> },
+    Sending,
     Cosigning { tree: RenewalTree, cosignatures: Cosignatures },
     Signed { tree: RenewalTree, certificate: Arc<RoundCertificate> },
     Failed,
@@ -81,7 +97,7 @@ impl Renewals {
 
     /// Cancels any renewal, and has the next check start one.
     pub fn schedule_again(&mut self) {
-        (self.renewal, self.last_issued_at) = (None, None);
+        (self.renewal, self.pass, self.last_issued_at) = (None, None, None);
     }
 
     /// The link to `cosigner` has been replaced or lost, and pages with it.
@@ -131,10 +147,11 @@ impl Renewals {
         if self.check_at <= context.io.now.monotonic {
             // Recipients verify each certificate once, so many small ones are worth replacing early.
             if self.renewal.is_none()
-                && (self.compute_remaining_time(context).is_none() || notices.is_fragmented())
+                && (self.pass.is_some()
+                    || self.compute_remaining_time(context).is_none()
+                    || notices.is_fragmented())
             {
-                self.request_id += 1;
-                self.renewal = Some(Renewal::new(context, &replica.group));
+                self.start_renewal(context, &replica.group);
             }
             self.postpone_check(context);
         }
@@ -145,13 +162,23 @@ impl Renewals {
         if matches!(renewal.stage, Stage::Failed) {
             self.renewal = None;
         } else if renewal.is_complete() {
+            let pass = renewal.pass;
+            (self.renewal, self.pass) = (None, Some(pass).filter(|pass| !pass.is_complete));
+            if !pass.is_complete {
+                return self.start_renewal(context, &replica.group);
+            }
             // An acting primary needs a withheld agent's stored notice when that agent logs in.
-            if !renewal.has_withheld_agents {
-                notices.renewed_at = renewal.pages.issued_at;
+            if !pass.has_withheld_agents {
+                notices.renewed_at = pass.issued_at;
             }
             notices.added_count = 0;
-            (self.last_issued_at, self.renewal) = (Some(renewal.pages.issued_at), None);
+            self.last_issued_at = Some(pass.issued_at);
         }
+    }
+
+    fn start_renewal(&mut self, context: &Context, group: &Group) {
+        self.request_id += 1;
+        self.renewal = Some(Renewal::new(context, group, self.pass));
     }
 
     pub fn next_timeout(&self) -> Instant {
@@ -169,23 +196,30 @@ impl Renewals {
 }
 
 impl Renewal {
-    fn new(context: &Context, group: &Group) -> Self {
+    fn new(context: &Context, group: &Group, pass: Option<Pass>) -> Self {
+        let issued_at = context.io.now.wall;
+        // After a step of the clock, the earlier renewals are useless.
+        let pass = pass.filter(|pass| {
+            pass.issued_at <= issued_at
+                && issued_at < pass.issued_at + context.config.settings.notice_ttl / 2
+        });
+        let (cursor, has_withheld_agents, is_complete) = (Bound::Unbounded, false, false);
         let cosigners = group.cosigners.iter().copied();
         Self {
-            pages: RenewalPages::new(context.io.now.wall),
+            pages: RenewalPages::new(issued_at),
             trees: Vec::new(),
             awaited_cosigners: cosigners
                 .filter(|hub| context.links.get_outbound_link(*hub).is_some())
                 .collect(),
             due_at: context.io.now.monotonic,
-            stage: Stage::Sending { cursor: Bound::Unbounded },
-            has_withheld_agents: false,
+            stage: Stage::Sending,
+            pass: pass.unwrap_or(Pass { cursor, issued_at, has_withheld_agents, is_complete }),
         }
     }
 
     /// A hub without agents has no pages, and needs no signature.
     fn is_complete(&self) -> bool {
-        self.trees.is_empty() && !matches!(self.stage, Stage::Sending { .. })
+        self.trees.is_empty() && !matches!(self.stage, Stage::Sending)
     }
 
     fn send_due_page(
@@ -196,7 +230,7 @@ impl Renewal {
         request_id: u64,
     ) {
         let now = context.io.now.monotonic;
-        let Stage::Sending { cursor } = &mut self.stage else { return };
+        let Stage::Sending = self.stage else { return };
         if self.awaited_cosigners.len() < replica.group.threshold() {
             self.stage = Stage::Failed;
             return;
@@ -206,17 +240,22 @@ impl Renewal {
         {
             return;
         }
-        let entries =
-            replica.list_entries(&context.io.store, *cursor, AgentId::MAX, MAX_ROUND_ENTRY_COUNT);
+        let entries = replica.list_entries(
+            &context.io.store,
+            self.pass.cursor,
+            AgentId::MAX,
+            MAX_ROUND_ENTRY_COUNT,
+        );
         let index = self.pages.page_count();
-        let is_last = entries.len() < MAX_ROUND_ENTRY_COUNT || index + 1 == MAX_RENEWAL_PAGE_COUNT;
+        self.pass.is_complete = entries.len() < MAX_ROUND_ENTRY_COUNT;
+        let is_last = self.pass.is_complete || index + 1 == MAX_PAGE_COUNT;
         let mut tips = Vec::with_capacity(entries.len());
         for entry in entries {
             let agent = entry.key_state.agent;
-            *cursor = Bound::Excluded(agent);
+            self.pass.cursor = Bound::Excluded(agent);
             let is_resident = entry.is_resident_at(context.hub_id);
             let is_withheld = is_resident && !replica.is_valid_login_marker(entry.login_marker);
-            self.has_withheld_agents |= is_withheld;
+            self.pass.has_withheld_agents |= is_withheld;
             if !is_resident || is_withheld || rounds.contains_agent(agent) {
                 continue;
             }
@@ -277,8 +316,8 @@ impl Renewal {
         let Stage::Signed { tree, certificate } = &self.stage else { return };
         let Some(page) = self.trees.pop_if(|_| self.due_at <= now) else { return };
         let install_time = context.config.settings.notice_refresh_interval() / 4;
-        self.due_at =
-            now + (install_time / self.pages.page_count() as u32).min(MAX_INSTALL_INTERVAL);
+        let page_count = replica.resident_count() / MAX_ROUND_ENTRY_COUNT as u64 + 1;
+        self.due_at = now + (install_time / page_count as u32).min(MAX_INSTALL_INTERVAL);
         let batch = tree.build_batch(self.trees.len(), &page, certificate.clone());
         let latest = self.pages.find_latest();
         let is_latest = |&(index, agent): &(u8, AgentId)| {

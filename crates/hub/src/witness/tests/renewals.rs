@@ -48,6 +48,28 @@ fn one_certificate_renews_all_agents_and_replaces_the_stored_notices() {
     }
 }
 
+/// Each round has a certificate of its own, so the count shows how many agents needed one.
+#[test]
+fn large_hub_renews_all_agents_while_256_others_rotate() {
+    let mut network = Network::start_federation(2);
+    let mut agents = network.create_agents(34 * MAX_ROUND_ENTRY_COUNT);
+    agents.sort_by_key(|agent| agent.id);
+    let started_at = network.get_time(0).wall;
+    network.hold_frames(|_, _, body| {
+        matches!(body, GroupBody::Reply(GroupReply::RenewalCosigned { .. }))
+    });
+    network.run_for(CHECK_INTERVAL);
+    // One renewal of all agents would have to exclude every index for these.
+    let (renewed_agents, rotating_agents) = agents.split_at_mut(33 * MAX_ROUND_ENTRY_COUNT);
+    network.rotate_agents(rotating_agents);
+    network.release_frames();
+    network.run_for(Duration::from_secs(5));
+
+    let certificates = list_certificates(&mut network, renewed_agents);
+    assert_eq!(certificates.len(), 2);
+    assert!(certificates.iter().all(|(issued_at, _)| *issued_at > started_at));
+}
+
 #[test]
 fn renewal_does_not_cover_a_tip_that_was_superseded_meanwhile() {
     assert_rule_is_needed(Rule::RenewalExcludesChangedTips, || {
