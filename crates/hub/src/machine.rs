@@ -110,7 +110,7 @@ impl Components {
         Self {
             witness,
             broadcast,
-            lookup: Lookup::default(),
+            lookup: Lookup::start(context),
             views: Views::start(context),
             sessions: Sessions::start(context),
             registers: Registers::default(),

@@ -51,6 +51,11 @@ pub(crate) struct Lookup {
 }
 
 impl Lookup {
+    pub fn start(context: &mut Context) -> Self {
+        context.io.budget.mark_urgent(queries::ANSWERING);
+        Self::default()
+    }
+
     pub fn handle_frame(
         &mut self,
         context: &mut Context,

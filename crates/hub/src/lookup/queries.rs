@@ -19,6 +19,8 @@ use crate::links::LinkRole;
 use crate::witness::{AgentStatus, Witness, WitnessStatus, read_retained_log};
 use crate::{Context, Event};
 
+/// An acting primary holds every query, so this job must keep up with their arrival.
+pub(super) const ANSWERING: Job = Job("held queries");
 /// How long a [`QueryMode::Notice`] query waits for a round or a tip check that can succeed.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
 /// The answers to one frame share this many events, about 2 MiB.
@@ -103,7 +105,7 @@ impl Lookup {
     /// Answers the held queries whose notice now exists or whose wait has ended.
     pub(super) fn review_held_queries(&mut self, context: &mut Context, witness: &mut Witness) {
         while !self.held_queries.changed_agents.is_empty()
-            && context.io.budget.try_charge(Job("held queries"), Cost::of_rows(4))
+            && context.io.budget.try_charge(ANSWERING, Cost::of_rows(4))
             && let Some(agent) = self.held_queries.changed_agents.pop()
         {
             let held = self.held_queries.queries.range((agent, 0)..=(agent, u64::MAX));

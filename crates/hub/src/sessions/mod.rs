@@ -138,6 +138,7 @@ impl Sessions {
     }
 
     pub(crate) fn start(context: &mut Context) -> Self {
+        context.io.budget.mark_urgent(LOGIN_VERIFICATION);
         context.io.budget.mark_urgent(LOGIN_VERDICTS);
         context.io.budget.mark_urgent(resumes::RESUMING);
         context.io.budget.mark_urgent(reports::CONFIRMATION);
