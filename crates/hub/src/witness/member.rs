@@ -469,7 +469,7 @@ impl Member {
                 );
             }
             GroupRequest::Fetch(fetch) => {
-                let reply = catch_up::serve_fetch(context, &self.replica, fetch);
+                let reply = catch_up::serve_fetch(context, &mut self.replica, fetch);
                 requester.send_reply(context, reply);
             }
             GroupRequest::ReadLogs(logs) => {
@@ -495,6 +495,7 @@ impl Member {
                 context.record_peer_time(peer, summary.sent_at);
                 summary.policy.iter().for_each(|policy| context.merge_policy(self.home(), policy));
                 self.replica.merge_signed_counters(&mut context.io.store, &summary.counters);
+                self.replica.rehash_buckets(context, StepBudget::is_exhausted);
                 self.catch_up.handle_summary(context, &self.replica, peer, request_id, summary);
             }
             GroupReply::CaughtUp | GroupReply::DiskChecked => {

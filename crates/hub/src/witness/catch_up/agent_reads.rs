@@ -102,7 +102,7 @@ impl AgentReads {
     pub fn send_requests(
         &mut self,
         context: &mut Context,
-        replica: &mut Replica,
+        replica: &Replica,
         downloads: &mut Downloads,
     ) {
         for (&cosigner, requested_count) in &mut self.requested_counts {
@@ -111,7 +111,7 @@ impl AgentReads {
             {
                 let agents = self.agents[*requested_count..].keys().take(MAX_ROUND_ENTRY_COUNT);
                 let logs = Vec::from_iter(agents.map(|&agent| {
-                    let entry = replica.load_entry(&context.io.store, agent);
+                    let entry = replica.borrow_entry(&context.io.store, agent);
                     (agent, entry.map_or(0, |entry| entry.log_length()))
                 }));
                 *requested_count += logs.len();

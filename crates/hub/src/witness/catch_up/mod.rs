@@ -21,6 +21,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::notice::MAX_ROUND_ENTRY_COUNT;
 use zoweave_protocol::wire::group::{
     DiskState, Fetch, Fingerprint, GroupCounters, GroupReply, MemberState, Summary,
 };
@@ -458,30 +459,42 @@ impl CatchUp {
 }
 
 /// Returns the entries in the range of `fetch` that the requester does not know.
-pub(super) fn serve_fetch(context: &mut Context, replica: &Replica, fetch: &Fetch) -> GroupReply {
-    let (store, budget) = (&context.io.store, &mut context.io.budget);
-    let mut batch = UpdateBatch::new(store, replica);
-    let mut next_agent = None;
-    'buckets: for &bucket in &fetch.buckets {
-        let entries = replica.list_bucket_entries(store, bucket);
-        budget.charge(PULLING, Cost::of_rows(1 + entries.len()));
-        for entry in entries.iter().filter(|entry| entry.key_state.agent >= fetch.first_agent) {
-            let agent = entry.key_state.agent;
-            if batch.is_full() {
-                next_agent = Some(agent);
-                break 'buckets;
-            }
-            let index = fetch.known.binary_search_by_key(&agent, |known| known.agent);
-            match index.map(|index| fetch.known[index]) {
-                Ok(known) if known == entry.summarize() => {}
-                Ok(known) => {
-                    batch.push_entry(entry.clone(), known.sequence_number.saturating_add(1))
-                }
-                Err(_) => batch.push_entry(entry.clone(), 0),
+pub(super) fn serve_fetch(
+    context: &mut Context,
+    replica: &mut Replica,
+    fetch: &Fetch,
+) -> GroupReply {
+    // Each agent with the first event that the requester lacks.
+    let mut differences = Vec::new();
+    let (mut known_agents, mut next_agent) = (fetch.known.iter().peekable(), None);
+    for &bucket in &fetch.buckets {
+        if differences.len() >= MAX_ROUND_ENTRY_COUNT {
+            next_agent = Some(bucket.bounds().0);
+            break;
+        }
+        let summaries = replica.summarize_bucket(context, PULLING, bucket);
+        for summary in summaries.iter().filter(|summary| summary.agent >= fetch.first_agent) {
+            while known_agents.next_if(|known| known.agent < summary.agent).is_some() {}
+            let known = known_agents.next_if(|known| known.agent == summary.agent);
+            if known != Some(summary) {
+                let first_event = known.map_or(0, |known| known.sequence_number.saturating_add(1));
+                differences.push((summary.agent, first_event));
             }
         }
     }
-    budget.charge(PULLING, Cost::of_rows(batch.len() + batch.count_events()));
+    let store = &context.io.store;
+    let mut batch = UpdateBatch::new(store, replica);
+    for (agent, first_event) in differences {
+        if batch.is_full() {
+            next_agent = Some(agent);
+            break;
+        }
+        batch.push_entry(
+            replica.get_entry(store, agent).expect("a summary has an entry"),
+            first_event,
+        );
+    }
+    context.io.budget.charge(PULLING, Cost::of_rows(2 * batch.len() + batch.count_events()));
     GroupReply::Fetched { updates: batch.into_proved_updates(), next_agent }
 }
 

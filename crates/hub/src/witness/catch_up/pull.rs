@@ -137,7 +137,7 @@ impl Pull {
             if replica.matches_bucket(&summary) {
                 continue;
             }
-            let known = replica.summarize_bucket(context, bucket);
+            let known = replica.summarize_bucket(context, PULLING, bucket).to_vec();
             if !replica.matches_bucket(&summary) {
                 agent_count += known.len().max(summary.agent_count as usize).max(1);
                 fetch.buckets.push(bucket);
@@ -167,7 +167,7 @@ impl Pull {
         if let Some(first_agent) = next_agent {
             buckets.retain(|bucket| *bucket >= Bucket::from_agent(first_agent));
             let known = (buckets.iter())
-                .flat_map(|&bucket| replica.summarize_bucket(context, bucket))
+                .flat_map(|&bucket| replica.summarize_bucket(context, PULLING, bucket).to_vec())
                 .filter(|known| known.agent >= first_agent)
                 .collect();
             self.send_fetch(context, replica, claims, Fetch { buckets, first_agent, known });

@@ -1,5 +1,7 @@
 //! Compares the tips of a proposal or a confirmation request with the stored logs.
 
+use std::sync::Arc;
+
 use zoweave_protocol::Instant;
 use zoweave_protocol::notice::EntrySet;
 use zoweave_protocol::wire::group::{GroupReply, RoundEntry};
@@ -75,7 +77,8 @@ impl TipCheck {
                 self.latest.insert(index);
             } else {
                 self.latest.remove(index);
-                corrections.push_entry(entry.into_owned(), tip.sequence_number.saturating_add(1));
+                corrections
+                    .push_entry(Arc::unwrap_or_clone(entry), tip.sequence_number.saturating_add(1));
             }
         }
         let updates = corrections.into_updates();

@@ -1,55 +1,77 @@
 //! Keeps recently used entries in memory.
 //!
-//! A rotation reads its entry about ten times at each member. The cache is written through, and is
-//! emptied after each pass that rehashes the buckets, so an idle replica holds no entry.
-//! journal/restore-path.md has the measurements.
+//! A rotation reads its entry about ten times at each member, and a lookup up to eight times. The cache
+//! is written through. It is emptied every few seconds, except at a primary that keeps using it, so an
+//! idle replica holds no entry. journal/restore-path.md and journal/large-group.md have the measurements.
+
+use std::cell::{Cell, RefCell};
+use std::sync::Arc;
 
 use zoweave_protocol::AgentId;
 use zoweave_protocol::collections::HashMap;
-use zoweave_protocol::wire::group::{AgentSummary, Bucket};
+use zoweave_runtime::scheduling::{Cost, Job, StepBudget};
 
 use super::AgentEntry;
 
-/// Covers the largest supported hub, in about 60 MiB. Beyond it, entries are read from the store.
-const MAX_ENTRY_COUNT: usize = 131_072;
+/// About 500 MiB. Beyond it, entries are read from the store.
+const MAX_ENTRY_COUNT: usize = 1 << 20;
+/// A primary keeps this many entries for each read of the last interval.
+const ENTRIES_PER_READ: usize = 16;
+const RELEASE_BATCH_LENGTH: usize = 256;
+
+type Entries = HashMap<AgentId, Arc<AgentEntry>>;
 
 #[derive(Default)]
 pub(super) struct EntryCache {
-    entries: HashMap<AgentId, Box<AgentEntry>>,
-    /// All agents of each bucket that a pull has listed, in ascending order. The pulls from five
-    /// peers list a bucket up to five times.
-    pub summaries: HashMap<Bucket, Vec<AgentSummary>>,
+    entries: RefCell<Entries>,
+    read_count: Cell<usize>,
+    /// Former values of `entries`, which are freed over several steps.
+    discarded: Vec<<Entries as IntoIterator>::IntoIter>,
 }
 
 impl EntryCache {
     pub fn is_empty(&self) -> bool {
-        self.entries.is_empty() && self.summaries.is_empty()
+        self.entries.borrow().is_empty()
     }
 
-    pub fn get_entry(&self, agent: AgentId) -> Option<&AgentEntry> {
-        self.entries.get(&agent).map(Box::as_ref)
+    pub fn get_or_load_entry(
+        &self,
+        agent: AgentId,
+        load_entry: impl FnOnce() -> Option<AgentEntry>,
+    ) -> Option<Arc<AgentEntry>> {
+        let cached = self.entries.borrow().get(&agent).cloned();
+        let entry = cached.or_else(|| load_entry().map(|entry| self.put_entry(entry)))?;
+        self.read_count.set(self.read_count.get() + 1);
+        Some(entry)
     }
 
-    pub fn put_bucket(&mut self, bucket: Bucket, entries: &[AgentEntry]) {
-        entries.iter().for_each(|entry| self.put_entry(entry));
-        self.summaries.insert(bucket, entries.iter().map(AgentEntry::summarize).collect());
+    pub fn put_entry(&self, entry: AgentEntry) -> Arc<AgentEntry> {
+        let (agent, entry) = (entry.key_state.agent, Arc::new(entry));
+        let mut entries = self.entries.borrow_mut();
+        if entries.len() < MAX_ENTRY_COUNT || entries.contains_key(&agent) {
+            entries.insert(agent, entry.clone());
+        }
+        entry
     }
 
-    pub fn update_summary(&mut self, entry: &AgentEntry) {
-        let agent = entry.key_state.agent;
-        let Some(summaries) = self.summaries.get_mut(&Bucket::from_agent(agent)) else { return };
-        match summaries.binary_search_by_key(&agent, |summary| summary.agent) {
-            Ok(index) => summaries[index] = entry.summarize(),
-            Err(index) => summaries.insert(index, entry.summarize()),
+    pub fn end_interval(&mut self, is_primary: bool) {
+        let (read_count, entries) = (self.read_count.take(), self.entries.get_mut());
+        if !is_primary || read_count.saturating_mul(ENTRIES_PER_READ) < entries.len() {
+            self.discarded.push(std::mem::take(entries).into_iter());
         }
     }
 
-    pub fn put_entry(&mut self, entry: &AgentEntry) {
-        let agent = entry.key_state.agent;
-        if let Some(cached) = self.entries.get_mut(&agent) {
-            cached.as_mut().clone_from(entry);
-        } else if self.entries.len() < MAX_ENTRY_COUNT {
-            self.entries.insert(agent, Box::new(entry.clone()));
+    pub fn has_discarded_entries(&self) -> bool {
+        !self.discarded.is_empty()
+    }
+
+    pub fn release_discarded_entries(&mut self, budget: &mut StepBudget, job: Job) {
+        while let Some(entries) = self.discarded.last_mut().filter(|_| !budget.has_spent_share(job))
+        {
+            budget.charge(job, Cost::of_rows(RELEASE_BATCH_LENGTH / 8));
+            if entries.nth(RELEASE_BATCH_LENGTH - 1).is_none() {
+                self.discarded.pop();
+            }
         }
     }
 }

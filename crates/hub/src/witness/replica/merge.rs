@@ -165,7 +165,7 @@ impl Replica {
         mut finish: impl FnMut(&mut Self, &mut Store, usize, Option<&mut AgentEntry>, MergeOutcome),
     ) {
         let entries: Vec<_> =
-            logs.iter().map(|log| self.load_entry(&context.io.store, log.agent)).collect();
+            logs.iter().map(|log| self.get_entry(&context.io.store, log.agent)).collect();
         key_log::start_verification(
             logs.iter().zip(&entries).flat_map(|(log, entry)| log.list_new_events(entry.as_ref())),
         );

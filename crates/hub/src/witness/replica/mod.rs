@@ -15,7 +15,6 @@ mod registrations;
 mod shares;
 mod updates;
 
-use std::borrow::Cow;
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -234,14 +233,11 @@ impl Replica {
     }
 
     pub fn get_entry(&self, store: &Store, agent: AgentId) -> Option<AgentEntry> {
-        self.borrow_entry(store, agent).map(Cow::into_owned)
+        self.borrow_entry(store, agent).map(Arc::unwrap_or_clone)
     }
 
-    pub fn borrow_entry(&self, store: &Store, agent: AgentId) -> Option<Cow<'_, AgentEntry>> {
-        match self.cache.get_entry(agent) {
-            Some(entry) => Some(Cow::Borrowed(entry)),
-            None => store.get(&ENTRIES, &(self.row.number, agent)).map(Cow::Owned),
-        }
+    pub fn borrow_entry(&self, store: &Store, agent: AgentId) -> Option<Arc<AgentEntry>> {
+        self.cache.get_or_load_entry(agent, || store.get(&ENTRIES, &(self.row.number, agent)))
     }
 
     /// Lists the entries from `start` up to and including `last`, in ascending order.
@@ -331,20 +327,9 @@ impl Replica {
         store.put(&EVENTS, &(self.row.number, event.agent(), event.sequence_number()), event);
     }
 
-    /// As [`Self::get_entry`], for an entry that is about to be read repeatedly.
-    pub fn load_entry(&mut self, store: &Store, agent: AgentId) -> Option<AgentEntry> {
-        match self.borrow_entry(store, agent)? {
-            Cow::Borrowed(entry) => Some(entry.clone()),
-            Cow::Owned(entry) => {
-                self.cache.put_entry(&entry);
-                Some(entry)
-            }
-        }
-    }
-
     fn write_entry(&mut self, store: &mut Store, entry: &AgentEntry) {
         store.put(&ENTRIES, &(self.row.number, entry.key_state.agent), entry);
-        self.cache.put_entry(entry);
+        self.cache.put_entry(entry.clone());
     }
 
     /// Stores `entry` if it differs from `stored`, the agent's entry in the store.
@@ -353,8 +338,7 @@ impl Replica {
             return;
         }
         self.write_entry(store, entry);
-        self.cache.update_summary(entry);
-        self.invalidate_bucket(store, entry.key_state.agent, stored.is_none());
+        self.invalidate_bucket(store, entry, stored.is_none());
         let stored_row_count = stored.map_or(0, |stored| 1 + stored.log_length());
         let new_row_count = 1 + entry.log_length() - stored_row_count;
         if new_row_count > 0 {

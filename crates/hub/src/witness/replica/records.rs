@@ -30,7 +30,6 @@ impl Replica {
         record: &AgentRecord,
         login_marker: u64,
     ) {
-        self.cache.put_entry(&stored);
         let mut entry = stored.clone();
         self.apply_own_record(store, &mut entry, record, login_marker);
         if let Some(acting) = entry.acting_attachment.take() {
