@@ -44,8 +44,10 @@ use crate::scenario::Action;
 const CONNECT_TIME_PER_NODE: Time = MILLISECOND;
 const MIN_CONNECT_TIME: Time = 200 * MILLISECOND;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
-/// Reading a process's memory map takes about 0.3 ms, so sampling uses about 3% of a core.
-const SAMPLING_INTERVAL_PER_PROCESS: Time = 10 * MILLISECOND;
+/// Reading a process's memory map takes from 0.3 ms to 30 ms, and delays its page faults. The time
+/// between two samples is this multiple of their duration, within [`SAMPLING_INTERVALS`].
+const SAMPLING_INTERVAL_FACTOR: Time = 30;
+const SAMPLING_INTERVALS: [Time; 2] = [SECOND, 8 * SECOND];
 /// Keeps this host's hubs up while the other hosts make their final observations.
 const LINGER_TIME: Duration = Duration::from_secs(5);
 /// With this many cores, further threads only add latency. journal/fleet-runs.md has the measurements.
@@ -240,11 +242,15 @@ async fn show_progress(context: &Context) {
 
 async fn sample_resources(context: Arc<Context>) {
     let Context { cluster, recorder, .. } = &*context;
-    let interval = SECOND.max(SAMPLING_INTERVAL_PER_PROCESS * cluster.processes().count() as Time);
+    let [min_interval, max_interval] = SAMPLING_INTERVALS;
+    let mut interval = min_interval;
     let mut sampler = block_in_place(|| ResourceSampler::new(cluster));
     while recorder.now() < context.duration() {
         recorder.sleep_until(context.duration().min(recorder.now() + interval)).await;
-        let sample = block_in_place(|| sampler.take_sample(cluster, recorder.now()));
+        let start = recorder.now();
+        let sample = block_in_place(|| sampler.take_sample(cluster, start));
+        interval =
+            ((recorder.now() - start) * SAMPLING_INTERVAL_FACTOR).clamp(min_interval, max_interval);
         recorder.append_all(sample.map(Record::from).into());
     }
 }
