@@ -69,8 +69,11 @@ impl Keys {
         derive_hub_key(self.seed, hub)
     }
 
+    /// The id is pseudorandom like a real one, because an acting primary derives an account from it.
     pub fn create_invitation(&self, hub: u32, node: u32) -> Invitation {
-        Invitation::new(&self.derive_hub_key(hub), InvitationId(u64::from(node).to_be_bytes()))
+        let bytes = self.derive_seed(&format!("invitation {node}"));
+        let id = InvitationId(std::array::from_fn(|index| bytes[index]));
+        Invitation::new(&self.derive_hub_key(hub), id)
     }
 
     /// Returns the secret with which the original node `node` starts.
