@@ -22,18 +22,21 @@ impl Cluster {
         &self,
         members: &[ProcessKey],
         busy_thread_count: u8,
-        is_over: impl Fn() -> bool + Send + Sync + 'static,
+        is_over: impl Fn() -> bool,
     ) {
         let (mut shared_core, mut other_cores) = (CpuSet::new(), *ALLOWED_CORES);
         let core = (0..CpuSet::MAX_CPU).rfind(|&core| other_cores.is_set(core)).unwrap_or(0);
         shared_core.set(core);
         other_cores.unset(core);
         set_affinity(std::process::id(), &other_cores);
-        let is_over = Arc::new(is_over);
-        for is_over in std::iter::repeat_n(is_over.clone(), busy_thread_count.into()) {
+        // The threads end with this future. They take no lock, since they would hold it while preempted.
+        let guard = Arc::new(());
+        for guard in std::iter::repeat_n(Arc::downgrade(&guard), busy_thread_count.into()) {
             std::thread::spawn(move || {
                 sched_setaffinity(None, &shared_core).expect("the lab may use that core");
-                while !is_over() {}
+                while guard.strong_count() > 0 {
+                    std::hint::spin_loop();
+                }
             });
         }
         let assign_cores = |member_cores, other_cores| {

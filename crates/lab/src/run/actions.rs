@@ -255,7 +255,7 @@ impl Executor {
         run_slowdown: impl FnOnce(Box<dyn Fn() -> bool + Send + Sync>) -> F,
     ) {
         let (context, end) = (self.context.clone(), self.get_end_time(step).unwrap_or(NEVER));
-        let is_over = move || context.recorder.now() >= end || context.stop.is_cancelled();
+        let is_over = move || context.recorder.now() >= end;
         self.context.spawn_until_stopped(run_slowdown(Box::new(is_over)));
         // The drain waits for the end of every timed fault.
         self.schedule_end(step, async { Ok(()) });
