@@ -297,6 +297,7 @@ impl<M: Machine> Driver<M> {
     }
 
     fn run_step(&mut self) -> Result<(), StoreError> {
+        self.record_pauses();
         self.accept_connections();
         let has_capacity = self.writer.has_capacity();
         if has_capacity {
@@ -320,9 +321,6 @@ impl<M: Machine> Driver<M> {
         }
         self.runner.io_mut().accepts_commands = has_capacity && !self.is_writer_blocked;
         self.runner.io_mut().delays.core_delay = self.load.compute_core_delay();
-        for pause in self.pause_detector.iter().flat_map(PauseDetector::take_pauses) {
-            self.runner.io_mut().delays.record_pause(now.monotonic, pause);
-        }
         let started_at = std::time::Instant::now();
         let input_count = self.inputs.len();
         let step = self.runner.step(now, self.inputs.drain(..));
@@ -351,6 +349,13 @@ impl<M: Machine> Driver<M> {
         if now >= self.page_release_deadline {
             self.page_release_deadline = now + PAGE_RELEASE_INTERVAL;
             release_small_block_pages();
+        }
+    }
+
+    fn record_pauses(&mut self) {
+        for pause in self.pause_detector.iter().flat_map(PauseDetector::take_pauses) {
+            self.runner.io_mut().delays.record_pause(self.clock.read_monotonic_time(), pause);
+            self.listener.iter_mut().for_each(|listener| listener.record_pause(pause));
         }
     }
 

@@ -5,9 +5,11 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use rustls::AlertDescription;
 use rustls::pki_types::ServerName;
 use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{Interest, Ready};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -40,6 +42,8 @@ pub enum Origin {
     Accepted {
         socket: std::net::TcpStream,
         config: Arc<rustls::ServerConfig>,
+        /// Before the handshake, which is omitted if the client closes meanwhile.
+        delay: Duration,
     },
 }
 
@@ -61,9 +65,16 @@ pub async fn establish_session(
                 start_client_session(socket, &address, config).await?.into_inner();
             (socket, session.into())
         }
-        Origin::Accepted { socket, config } => {
+        Origin::Accepted { socket, config, delay } => {
             socket.set_nonblocking(true)?;
             let socket = TcpStream::from_std(socket)?;
+            if !delay.is_zero() {
+                tokio::time::sleep(delay).await;
+                let readiness = socket.ready(Interest::READABLE).now_or_never().transpose()?;
+                if readiness.is_some_and(Ready::is_read_closed) {
+                    return Err(ConnectionError::ClosedByPeer);
+                }
+            }
             configure_socket(&socket)?;
             let handshake = TlsAcceptor::from(config).accept(socket);
             let (socket, session) = run_handshake(handshake).await?.into_inner();
@@ -139,7 +150,7 @@ async fn run_handshake<T>(
 #[cfg(test)]
 mod tests {
     use rustls::NamedGroup;
-    use tokio::io::AsyncReadExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
     use crate::network::tls::WIRE_PROTOCOL;
@@ -159,7 +170,8 @@ mod tests {
         let listener = tokio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
         let accept = async {
             let socket = listener.accept().await?.0.into_std()?;
-            Ok(establish_session(Origin::Accepted { socket, config: server.into() }).await?.1)
+            let origin = Origin::Accepted { socket, config: server.into(), delay: Duration::ZERO };
+            Ok(establish_session(origin).await?.1)
         };
         let dial = async {
             let socket = TcpStream::connect(listener.local_addr()?).await?;
@@ -169,6 +181,24 @@ mod tests {
             Ok(())
         };
         tokio::join!(accept, dial)
+    }
+
+    #[tokio::test]
+    async fn delayed_handshake_is_omitted_only_if_the_client_has_closed() {
+        let key = SigningKey::from_seed([1; 32]);
+        let listener = tokio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        for has_closed in [false, true] {
+            let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let socket = listener.accept().await.unwrap().0.into_std().unwrap();
+            client.write_all(b"no client hello").await.unwrap();
+            if has_closed {
+                client.shutdown().await.unwrap();
+            }
+            let (config, delay) =
+                (tls::build_server_config(&key).into(), Duration::from_millis(50));
+            let result = establish_session(Origin::Accepted { socket, config, delay }).await;
+            assert_eq!(matches!(result.unwrap_err(), ConnectionError::ClosedByPeer), has_closed);
+        }
     }
 
     #[tokio::test]

@@ -11,12 +11,14 @@ use tokio::time::Instant;
 use zoweave_protocol::SigningKey;
 
 use super::handshake::Origin;
-use super::tls;
+use super::{STALL_MARGIN, tls};
 
 /// Holds every node of a large hub while it restarts. Linux caps it at `net.core.somaxconn`.
 const BACKLOG: i32 = 65_535;
 /// Keeps a persistent failure, such as running out of descriptors, from spinning.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Exceeds a round trip between continents.
+const MAX_HANDSHAKE_DELAY: Duration = Duration::from_millis(400);
 
 /// Binds a non-blocking listener that a restarted process can bind again at once.
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
@@ -39,12 +41,22 @@ pub(crate) struct LinkListener {
     config: Arc<rustls::ServerConfig>,
     accepted: Option<TcpStream>,
     retry_at: Option<Instant>,
+    handshakes_from: Instant,
 }
 
 impl LinkListener {
     pub fn new(socket: TcpListener, key: &SigningKey) -> io::Result<Self> {
         let config = Arc::new(tls::build_server_config(key));
-        Ok(Self { socket: socket.try_into()?, config, accepted: None, retry_at: None })
+        let (socket, handshakes_from) = (socket.try_into()?, Instant::now());
+        Ok(Self { socket, config, accepted: None, retry_at: None, handshakes_from })
+    }
+
+    /// A pause that has stalled the peers' links has made them dial again, several times each. They give
+    /// that up once those links answer, so the handshakes wait for about a round trip.
+    pub fn record_pause(&mut self, pause: Duration) {
+        if pause >= STALL_MARGIN {
+            self.handshakes_from = Instant::now() + (pause / 4).min(MAX_HANDSHAKE_DELAY);
+        }
     }
 
     /// Waits until [`LinkListener::try_accept`] has a result. It is cancel safe.
@@ -70,6 +82,7 @@ impl LinkListener {
 
     pub fn try_accept(&mut self) -> Option<Origin> {
         tokio::task::unconstrained(self.wait_for_connection()).now_or_never();
-        Some(Origin::Accepted { socket: self.accepted.take()?, config: self.config.clone() })
+        let delay = self.handshakes_from.duration_since(Instant::now());
+        Some(Origin::Accepted { socket: self.accepted.take()?, config: self.config.clone(), delay })
     }
 }
