@@ -36,6 +36,10 @@ const TRANSFER_BACKOFF_LIFETIME: Duration = Duration::from_mins(10);
 /// change of the link would only add work.
 const MAX_RECOVERY_DELAY: Duration = Duration::from_secs(8);
 const RECOVERY_DELAY_LIFETIME: Duration = Duration::from_secs(30);
+/// If two links in a row stall this soon after replacing a stalled one, the route is not the cause. That
+/// delay then doubles, from `MIN_REPEATED_RACE_DELAY` on.
+const REPEATED_STALL_INTERVAL: Duration = Duration::from_secs(5);
+const MIN_REPEATED_RACE_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Route {
@@ -63,6 +67,10 @@ pub struct Dialer {
     stalled_at: Instant,
     recovery_delay: Duration,
     recovery_delay_expires_at: Instant,
+    /// Whether the previous link was stalled when it ended, until the present one stalls.
+    has_replaced_stalled_link: bool,
+    opened_at: Instant,
+    was_stall_repeated: bool,
     is_refused: bool,
     /// Whether the last link that opened is a tunnel.
     was_tunneled: bool,
@@ -195,7 +203,7 @@ impl Dialer {
             tracing::info!(hub, "the direct path to a hub works again");
         }
         self.was_tunneled = route != Route::Direct;
-        (self.route, self.is_refused) = (Some(route), false);
+        (self.route, self.is_refused, self.opened_at) = (Some(route), false, io.now.monotonic);
         self.schedule_attempt(io);
     }
 
@@ -228,6 +236,13 @@ impl Dialer {
                 let now = io.now.monotonic;
                 if self.recovery_delay_expires_at <= now {
                     self.recovery_delay = Duration::ZERO;
+                }
+                let is_repeated = std::mem::take(&mut self.has_replaced_stalled_link)
+                    && now < self.opened_at + REPEATED_STALL_INTERVAL;
+                if std::mem::replace(&mut self.was_stall_repeated, is_repeated) && is_repeated {
+                    self.recovery_delay = (2 * self.recovery_delay)
+                        .clamp(MIN_REPEATED_RACE_DELAY, MAX_RECOVERY_DELAY);
+                    self.recovery_delay_expires_at = now + RECOVERY_DELAY_LIFETIME;
                 }
                 (self.is_stalled, self.stalled_at) = (true, now);
                 let mut delay = self.recovery_delay;
@@ -273,7 +288,8 @@ impl Dialer {
             if self.is_stalled && self.is_transfer_at_risk {
                 self.transfer_backoff.record_failure(TRANSFER_STALL_DELAYS);
             }
-            (self.is_stalled, self.next_attempt_at) = (false, None);
+            self.has_replaced_stalled_link = std::mem::take(&mut self.is_stalled);
+            self.next_attempt_at = None;
         }
     }
 

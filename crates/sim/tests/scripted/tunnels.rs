@@ -123,6 +123,28 @@ fn hub_that_pauses_repeatedly_gets_no_further_handshakes_through_tunnels() {
 }
 
 #[test]
+fn route_changes_slow_down_while_every_new_link_stalls() {
+    let mut fixture = Fixture::start(0);
+    let (mut broken_hop, mut change_count) = (None, 0);
+    for _ in 0..300 {
+        let routes = fixture.simulation.list_routes(Host::Hub(0), 1);
+        if let [route] = routes[..]
+            && let hop = route.unwrap_or(Host::Hub(1))
+            && broken_hop != Some(hop)
+        {
+            let repair = broken_hop.replace(hop).map(|hop| (hop, None));
+            for (hop, fault) in repair.into_iter().chain([(hop, Some(PathFault::Drop))]) {
+                fixture.simulation.set_path_fault(Host::Hub(0), hop, fault);
+            }
+            change_count += 1;
+        }
+        fixture.simulation.send_message(&fixture.alice, &fixture.bob, "hello");
+        fixture.simulation.run_for(SECOND / 10);
+    }
+    assert!((5..=10).contains(&change_count), "change_count={change_count}");
+}
+
+#[test]
 fn mail_on_a_broken_path_follows_an_attach_that_shares_its_step_with_a_delivery() {
     let count_logins = |simulation: &Simulation| {
         (simulation.history().observations())
