@@ -9,13 +9,16 @@ use zoweave_protocol::{HubId, parallel};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::{Cost, FairQueue, Job};
 
+use super::archive::Archive;
 use super::quota::BULLETIN_OVERHEAD_BYTES;
 use super::{Broadcast, Route};
 use crate::Context;
 use crate::witness::Witness;
 
-const VERIFYING: Job = Job("verifying bulletins");
-/// Per hub: two of the largest frames.
+pub(super) const VERIFYING: Job = Job("verifying bulletins");
+/// Per hub. A `Publish` beyond it is dropped, and fetched once a neighbor offers its bulletins.
+const MAX_PUBLISHED_BYTES: u64 = 8 << 20;
+/// Per hub: two of the largest frames. A hub that answers one `Fetch` at a time stays below it.
 const MAX_QUEUED_BYTES: u64 = 2 * MAX_ENVELOPE_BYTES as u64;
 
 #[derive(Default)]
@@ -40,6 +43,10 @@ struct Arrival {
 }
 
 impl Arrivals {
+    pub fn accepts_publications(&self, hub: HubId) -> bool {
+        self.queued_bytes.get(&hub).is_none_or(|byte_count| *byte_count <= MAX_PUBLISHED_BYTES)
+    }
+
     pub fn end_fetch(&mut self, hub: HubId, link: LinkId, answered_count: usize) {
         self.push(hub, link, Item::EndOfFetch { answered_count });
     }
@@ -49,9 +56,14 @@ impl Arrivals {
         self.queue.push(hub, (link, item));
     }
 
-    fn pop_within_budget(&mut self, context: &mut Context) -> Option<(HubId, (LinkId, Item))> {
+    fn pop_within_budget(
+        &mut self,
+        context: &mut Context,
+        archive: &Archive,
+    ) -> Option<(HubId, (LinkId, Item))> {
         let (hub, (_, item)) = self.queue.peek()?;
-        context.io.budget.try_charge(VERIFYING, item.estimate_cost()).then_some(())?;
+        let cost = if item.is_stored(archive) { Cost::of_rows(1) } else { item.estimate_cost() };
+        context.io.budget.try_charge(VERIFYING, cost).then_some(())?;
         self.queued_bytes[hub] -= item.estimate_size();
         self.queue.pop()
     }
@@ -74,6 +86,11 @@ impl Item {
                 Cost::of_signatures(1 + arrival.bulletin.content.len() / 128)
             }
         }
+    }
+
+    /// Whether another copy has been verified while this one waited.
+    fn is_stored(&self, archive: &Archive) -> bool {
+        matches!(self, Self::Bulletin(arrival) if archive.contains(arrival.id))
     }
 
     fn is_valid(&self) -> bool {
@@ -126,7 +143,16 @@ impl Broadcast {
     }
 
     pub(super) fn verify_arrivals(&mut self, context: &mut Context, witness: &mut Witness) {
-        let items = Vec::from_iter(std::iter::from_fn(|| self.arrivals.pop_within_budget(context)));
+        let items = Vec::from_iter(std::iter::from_fn(|| {
+            self.arrivals.pop_within_budget(context, &self.archive)
+        }));
+        let (stored_items, items): (Vec<_>, Vec<_>) =
+            items.into_iter().partition(|(_, (_, item))| item.is_stored(&self.archive));
+        for (_, (_, item)) in stored_items {
+            if let Item::Bulletin(arrival) = item {
+                self.forward_bulletin(context, arrival.route, arrival.id);
+            }
+        }
         let verdicts = parallel::map(&items, |(_, (_, item))| item.is_valid());
         let mut rotations = Vec::new();
         for ((hub, (link, item)), is_valid) in items.into_iter().zip(verdicts) {

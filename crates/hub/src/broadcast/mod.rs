@@ -121,6 +121,9 @@ impl Broadcast {
     }
 
     pub(crate) fn start(context: &mut Context) -> Self {
+        // Both must keep up with the rotations that a long step accepts.
+        context.io.budget.mark_urgent(arrivals::VERIFYING);
+        context.io.budget.mark_urgent(publisher::PUBLISHING);
         Self {
             archive: Archive::load(context),
             overlay: Overlay::new(context.federation),
@@ -152,6 +155,8 @@ impl Broadcast {
             self.received_byte_count += codec::compute_encoded_size(&frame) as u64;
         }
         match (role, frame) {
+            (InboundHub(hub), BroadcastFrame::Publish(_))
+                if !self.arrivals.accepts_publications(hub) => {}
             (InboundHub(hub), BroadcastFrame::Publish(publications)) => {
                 let bulletins =
                     publications.into_iter().map(|Publication { bulletin, direct_recipients }| {

@@ -42,6 +42,8 @@ const AGGREGATOR_TIMEOUT: Duration = Duration::from_secs(1);
 /// That flood has reached the submitter when it checks the rotation again, after this time.
 const RECHECK_DELAY: Duration = Duration::from_mins(1);
 
+pub(super) const PUBLISHING: Job = Job("unpublished rotations");
+
 const UNPUBLISHED: Table<(AgentId, u32), KeyEvent> = Table::new(table_ids::UNPUBLISHED_ROTATIONS);
 
 pub(super) struct Publisher {
@@ -237,8 +239,7 @@ impl Broadcast {
                 events.extend(self.read_due_rotation(context, key));
             }
         }
-        while let Some(key) =
-            self.publisher.timers.pop_due_within_budget(context.io, Job("unpublished rotations"), 4)
+        while let Some(key) = self.publisher.timers.pop_due_within_budget(context.io, PUBLISHING, 4)
         {
             events.extend(self.read_due_rotation(context, key));
         }

@@ -2,6 +2,7 @@
 
 use zoweave_client::types::RotateRequest;
 use zoweave_protocol::Frame;
+use zoweave_protocol::bulletin::{Bulletin, BulletinContent};
 use zoweave_protocol::wire::BroadcastFrame;
 use zoweave_sim::{Agent, FrameAction, Host, Simulation};
 
@@ -85,4 +86,34 @@ fn steady_stream_of_one_hub_shares_bulletins() {
     assert!(agents.iter().all(|agent| has_pin(&simulation, 1, agent, 1)));
     let bulletin_count = get_status(&mut simulation, OTHER_HUB).stored_bulletin_count;
     assert!(bulletin_count <= 38, "bulletin_count {bulletin_count}");
+}
+
+#[test]
+fn lagging_hub_keeps_its_link_and_fetches_the_bulletins_that_it_dropped() {
+    const FRAME_COUNT: u32 = 15;
+    const FRAME_LENGTH: u32 = 100;
+    let (mut simulation, ..) = start_federation();
+    let (origin, lagging_hub) = (OTHER_HUB, OTHER_HUB + 1);
+    let evidence = build_foreign_evidence(simulation.hub_id(origin), 0);
+    let content = BulletinContent::Rotations(vec![evidence.branches()[0].clone(); 64]);
+    let links = [lagging_hub, BOB_HUB].map(|hub| connect_as_hub(&mut simulation, origin, hub));
+    simulation.run_for(SECOND);
+    let issued_at = simulation.wall_time();
+    simulation.pause_host(Host::Hub(lagging_hub));
+    for frame_index in 0..FRAME_COUNT {
+        let publications = Vec::from_iter((0..FRAME_LENGTH).map(|index| {
+            let age = SECOND / 1000 * (frame_index * FRAME_LENGTH + index);
+            Bulletin::sign(&content, issued_at - age, simulation.hub_key(origin)).into()
+        }));
+        for link in links {
+            simulation.send_frame(link, BroadcastFrame::Publish(publications.clone()));
+        }
+        simulation.run_for(SECOND / 50);
+    }
+    simulation.resume_host(Host::Hub(lagging_hub));
+    simulation.run_for(10 * SECOND);
+
+    assert!(!simulation.get_link(links[0]).is_closed);
+    let bulletin_count = get_status(&mut simulation, lagging_hub).stored_bulletin_count;
+    assert_eq!(bulletin_count as u32, FRAME_COUNT * FRAME_LENGTH);
 }
