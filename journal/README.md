@@ -46,6 +46,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [hub-starts](hub-starts.md) | Telling senders that a hub has restarted |
 | [rotation-path](rotation-path.md) | The cost of a rotation, and flow control for bursts of them |
 | [broadcast](broadcast.md) | Spreading rotations by a tree, direct fan-out, or both |
+| [aggregation](aggregation.md) | One hub publishes the rotations of all, and what else grew with the hub count |
 | [federation-changes](federation-changes.md) | Changing groups without consensus |
 | [placement](placement.md) | Majorities within an area, or spread over the areas |
 | [capacity](capacity.md) | Giving large groups large cosigners |

@@ -59,8 +59,8 @@ def measure_rates(lab: Lab, hubs: list[Path], phase: tuple[int, int]) -> tuple[f
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--hub-count", type=int, default=80)
-    parser.add_argument("--origin-count", type=int, default=24)
+    parser.add_argument("--hub-count", type=int, default=128)
+    parser.add_argument("--origin-count", type=int, default=20)
     parser.add_argument("--rate", type=int, default=208, help="rotations per second")
     parser.add_argument("--lab", default="target/release/zoweave-lab", help="the lab's program")
     arguments = parser.parse_args()
