@@ -400,3 +400,4 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [73.2](73.2-revoked-thief-gets-announcements.md) A thief gets a node's announcements after its key is revoked
 - [73.3](73.3-thief-learns-of-other-agents-mail.md) A thief of one agent learns which other agents have mail
 - [73.4](73.4-forged-attachment-is-resumed.md) An honest primary resumes a forged attachment
+- [83.1](83.1-cold-start-under-acting-primary.md) An agent at an acting primary gets no notice after a cold start

@@ -202,13 +202,18 @@ impl Identity {
         agents
     }
 
-    /// Any other verdict than `Available` and `NeedEvents` is left to the login at the primary.
+    /// Any other verdict than `Available`, `NeedEvents` and `NeedOwnerProof` is left to the login at the primary.
     pub(crate) fn handle_enrollment_replies(
         &mut self,
         context: &Context,
         home: HubId,
         replies: &[LoginReply],
     ) {
+        for reply in replies.iter().filter(|reply| reply.verdict == Verdict::NeedOwnerProof) {
+            if self.keys.get(reply.agent).is_some_and(|keys| keys.witness_group() == home) {
+                self.enable_owner_proof(&context.io.store, reply.agent);
+            }
+        }
         let Enrollments { next_renewal_time, missing_events, .. } = &mut self.enrollments;
         *next_renewal_time = (*next_renewal_time).min(context.io.now.monotonic + RENEWAL_INTERVAL);
         for reply in replies {

@@ -165,6 +165,18 @@ impl Identity {
         (previous_state == Some(state)).then_some(LOGIN_RETRY_DELAY)
     }
 
+    /// Adds the proof to the next enrollment. An agent that stays attached at an acting primary
+    /// during its home hub's cold start has no login there that would request it.
+    pub(super) fn enable_owner_proof(&mut self, store: &Store, id: AgentId) {
+        if self.sessions[id].is_cleared()
+            && self.sessions[id].owner_proof_state.is_none()
+            && !self.may_have_lost_rotations(store, id)
+            && self.keys.find_secret(id).is_some()
+        {
+            self.sessions.replace_owner_proof_state(id, OwnerProofState::Available);
+        }
+    }
+
     /// A cosigner's report can precede the home hub's `NeedOwnerProof`, and so can its permit.
     pub(super) fn record_group_restore(&mut self, store: &Store, id: AgentId) {
         if self.may_have_lost_rotations(store, id) && self.keys[id].departure().is_none() {

@@ -157,6 +157,21 @@ fn notices_are_renewed_after_a_cold_start() {
 }
 
 #[test]
+fn notices_are_renewed_after_a_cold_start_that_spares_the_acting_primary() {
+    let (mut simulation, alice, bob) = start_with_drained_hub();
+    let (home, views) = (simulation.hub_id(0), simulation.get_hub_status(0).views);
+    let primary = views.iter().find(|status| status.home == home).unwrap().view.unwrap().primary;
+    let hubs = Vec::from_iter(
+        (0..simulation.hub_count()).filter(|&hub| simulation.hub_id(hub) != primary),
+    );
+    let backups = take_backups(&mut simulation, &hubs, true);
+    backups.iter().for_each(|(host, backup)| simulation.restore_disk(*host, backup));
+    simulation.start_stopped_hosts();
+    simulation.run_for(simulation.settings().notice_ttl + WAIT);
+    assert_served_during_drain(&mut simulation, &alice, &bob);
+}
+
+#[test]
 fn group_restore_releases_only_the_owner() {
     for signers in [&[0, 1, 2, 3][..], &[0, 1, 2, 3, 4, 5]] {
         let (mut simulation, alice, leaked) = start_with_stopped_owner(6);
