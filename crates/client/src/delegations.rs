@@ -29,6 +29,23 @@ impl Client {
         self.post_and_wait(&format!("/v1/agents/{agent}/revocations"), &request, wait).await
     }
 
+    /// Creates agents that act for `parent` until they expire, and waits up to `wait` until they are attached.
+    /// The parent's token covers them, so `Agent::new(client, sub_agent.agent)` acts as one.
+    pub async fn create_sub_agents(
+        &self,
+        parent: &Name,
+        request: &SubAgentsRequest,
+        wait: Duration,
+    ) -> Result<Vec<SubAgent>> {
+        let path = format!("/v1/agents/{parent}/sub-agents");
+        self.post_and_wait::<Batch<SubAgent>>(&path, request, wait).await.map(|batch| batch.items)
+    }
+
+    /// Has a sub-agent retire before its expiry, once its sent messages are finished.
+    pub async fn close_sub_agent(&self, name: &Name) -> Result<AgentInfo> {
+        self.delete(&format!("/v1/sub-agents/{name}")).await
+    }
+
     pub async fn get_chain(&self, agent: &Name) -> Result<DelegationInfo> {
         self.get(&format!("/v1/agents/{agent}/chain")).await
     }

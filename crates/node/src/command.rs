@@ -46,6 +46,7 @@ define_union! {
     /// A request to one component.
     Command {
         Identity(IdentityCommand),
+        Lifetime(LifetimeCommand),
         Pins(PinsCommand),
         Outbox(OutboxCommand),
         Inbox(InboxCommand),
@@ -157,12 +158,20 @@ pub enum IdentityCommand {
     Delegate { agent: Name, request: DelegateRequest },
     /// [`Reply::Agents`] with one item, once the group stores the revoking event or after `wait`.
     RevokeDelegation { agent: Name, delegate: Address, wait: Duration },
+    /// [`Reply::Agents`], once all are attached or after `wait`. `parent` delegates to each until `expires_at`.
+    CreateSubAgents { parent: Name, names: Vec<Name>, expires_at: Timestamp, wait: Duration },
     /// [`Reply::Delegation`].
     GetChain { agent: Name },
     /// [`Reply::Delegation`].
     SetChain { agent: Name, chain: Option<String> },
     /// Runs a command that has a `wait`, and keeps `secrets` in memory until its reply.
     WithSecrets { secrets: Vec<RotationSecret>, command: Box<IdentityCommand> },
+}
+
+#[derive(Debug, Clone)]
+pub enum LifetimeCommand {
+    /// Has a sub-agent retire once its outbox is empty. [`Reply::Agent`], once that is durable.
+    Close { agent: Name },
 }
 
 #[derive(Debug, Clone)]

@@ -75,6 +75,10 @@ pub enum Event {
     AgentBlocked {
         agent: AgentId,
     },
+    /// The node no longer has this sub-agent, which had retired.
+    AgentRemoved {
+        agent: AgentId,
+    },
     /// A login was refused, a quorum of cosigners stores the tip, or a departure is complete.
     AgentStatusChanged {
         agent: AgentId,

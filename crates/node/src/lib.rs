@@ -16,6 +16,7 @@ mod hub_counters;
 mod identity;
 mod identity_info;
 pub mod keyring;
+mod lifetimes;
 mod links;
 mod machine;
 mod messaging;
@@ -29,7 +30,7 @@ mod table_ids;
 
 pub use command::{Command, Reply};
 pub use context::NodeConfig;
-pub use identity::keys::{StoredKeys, has_own_logs, read_log, read_stored_keys};
+pub use identity::keys::{StoredKeys, has_own_logs, is_sub_agent, read_log, read_stored_keys};
 pub use identity_info::describe_identity;
 pub use messaging::{count_file_rows, read_claims, read_files};
 pub use migrations::MIGRATIONS;

@@ -6,13 +6,14 @@ use zoweave_protocol::{AlertKind, Frame, HubId, Instant};
 use zoweave_runtime::machine::{Input, Io, LinkId, Machine, RequestId};
 
 use crate::agents::{self, AgentCommands};
-use crate::command::{EventsCommand, MonitoringCommand};
+use crate::command::{EventsCommand, LifetimeCommand, MonitoringCommand};
 use crate::contacts::{self, AccessList, HeldCommands};
 use crate::context::SharedState;
 use crate::directory::Directory;
 use crate::federation::FederationUpdates;
 use crate::hub_counters::HubCounters;
 use crate::identity::Identity;
+use crate::lifetimes::Lifetimes;
 use crate::links::Links;
 use crate::messaging::{Messaging, MessagingInput};
 use crate::pins::Pins;
@@ -35,6 +36,7 @@ struct Components {
     pins: Pins,
     directory: Directory,
     messaging: Messaging,
+    lifetimes: Lifetimes,
     federation: FederationUpdates,
     hub_counters: HubCounters,
 }
@@ -75,6 +77,9 @@ impl Machine for ActiveNode {
 
     fn flush(&mut self, io: &mut Io<Reply>) {
         let context = &mut self.shared.create_context(io);
+        // No event is queued here, so none can name an agent after its removal.
+        self.components.advance_lifetimes(context);
+        self.components.dispatch_events(context);
         loop {
             self.components.flush(context);
             if !self.components.dispatch_events(context) {
@@ -94,6 +99,7 @@ impl Machine for ActiveNode {
             self.components.directory.next_timeout(),
             self.shared.event_log.next_timeout(),
             self.components.messaging.next_timeout(),
+            self.components.lifetimes.next_timeout(),
             self.components.federation.next_timeout(),
         ];
         timeouts.into_iter().flatten().min()
@@ -115,6 +121,7 @@ impl Components {
             agents: AgentCommands::start(services),
             access: AccessList::start(context, &identity),
             held_commands: HeldCommands::new(context.io.now.monotonic),
+            lifetimes: Lifetimes::start(context, &identity),
             links,
             identity,
             pins: Pins::start(context),
@@ -263,6 +270,12 @@ impl Components {
                     command,
                 );
             }
+            Command::Lifetime(LifetimeCommand::Close { agent }) => {
+                let Self { links, identity, lifetimes, .. } = self;
+                let services = &mut agents::Services { context, links, identity };
+                let result = lifetimes.close_sub_agent(services, &agent);
+                context.io.reply(request, result.into());
+            }
             Command::Pins(command) => {
                 self.pins.handle_command(context, &self.identity, request, command)
             }
@@ -331,6 +344,11 @@ impl Components {
         (agents, agents::Services { context, links, identity })
     }
 
+    fn advance_lifetimes(&mut self, context: &mut Context) {
+        let Self { links, identity, agents, messaging, lifetimes, .. } = self;
+        lifetimes.flush(&mut agents::Services { context, links, identity }, agents, messaging);
+    }
+
     fn pass_to_messaging(&mut self, context: &mut Context, input: MessagingInput) {
         self.messaging.handle_input(
             context,
@@ -353,6 +371,7 @@ impl Components {
             self.pins.handle_event(context, &event);
             self.directory.handle_event(context, &self.identity, &event);
             self.pass_to_messaging(context, MessagingInput::Event(&event));
+            self.lifetimes.handle_event(context, &mut self.identity, &event);
         }
         has_events
     }

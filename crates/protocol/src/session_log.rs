@@ -93,7 +93,7 @@ fn compute_stream_digest(recipient_name: &Name, sender: AgentId, queue_hash: u32
 impl LoggedClaim {
     /// The digest is keyed with the recipient's name, which no hub is sent, and which a node
     /// recovers even after it has lost its disk and replaced its rotation secret.
-    pub fn compute_digest(recipient_name: &Name, sender: AgentId, id: MessageId) -> [u8; 16] {
+    pub fn compute_digest(recipient_name: &str, sender: AgentId, id: MessageId) -> [u8; 16] {
         static CONTEXT: LazyLock<ContextKey> =
             LazyLock::new(|| hash_derive_key_context("zoweave 2 claim digest"));
         let mut hasher = blake3::Hasher::new_from_context_key(&CONTEXT);
@@ -103,7 +103,7 @@ impl LoggedClaim {
     }
 
     /// Returns the digest of `fact` about a message that the agent `name` has sent or received.
-    pub fn compute_fact_digest(name: &Name, fact: &impl Serialize) -> [u8; 16] {
+    pub fn compute_fact_digest(name: &str, fact: &impl Serialize) -> [u8; 16] {
         let digest = blake3::derive_key("zoweave 3 fact digest", &codec::encode(&(name, fact)));
         std::array::from_fn(|index| digest[index])
     }

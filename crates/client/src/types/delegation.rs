@@ -3,12 +3,16 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Address, AgentId, Timestamp};
+use super::{Address, AgentId, AgentInfo, Timestamp};
 
 /// The lifetime of a delegation whose request names none: 30 days.
 pub const DEFAULT_DELEGATION_TTL_MS: u64 = 30 * 86_400_000;
 /// The longest lifetime of a delegation: 3,650 days.
 pub const MAX_DELEGATION_TTL_MS: u64 = 3650 * 86_400_000;
+/// The shortest lifetime of a sub-agent, which must attach within it.
+pub const MIN_SUB_AGENT_TTL_MS: u64 = 1_000;
+/// The longest lifetime of a sub-agent, whose keys never rotate: 7 days.
+pub const MAX_SUB_AGENT_TTL_MS: u64 = 7 * 86_400_000;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -45,4 +49,38 @@ pub struct DelegationInfo {
     pub expires_at: Option<Timestamp>,
     /// The chain as text. It is no secret: only `delegate` can use it.
     pub chain: Option<String>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct SubAgentsRequest {
+    /// From 1, the default, to 10,000.
+    pub count: u32,
+    /// From 1 s to 7 days. The default is one hour.
+    pub ttl_ms: u64,
+}
+
+impl Default for SubAgentsRequest {
+    fn default() -> Self {
+        Self { count: 1, ttl_ms: 3_600_000 }
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SubAgent {
+    #[serde(flatten)]
+    pub agent: AgentInfo,
+    /// Covers only this sub-agent and its own, until `expires_at`. It cannot be read again.
+    pub token: String,
+    /// Never after the expiry of the parent's chain.
+    pub expires_at: Timestamp,
+}
+
+/// Omits the token.
+impl std::fmt::Debug for SubAgent {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        (formatter.debug_struct("SubAgent").field("agent", &self.agent))
+            .field("expires_at", &self.expires_at)
+            .finish_non_exhaustive()
+    }
 }

@@ -8,7 +8,9 @@ use serde_json::{Value, json};
 use zoweave_client::types::{Address, SearchRequest, SearchResult};
 
 use super::McpServer;
-use super::tool::{MAX_CALL_DURATION, ToolResult, build_result, limit_query, parse_argument};
+use super::tool::{
+    MAX_CALL_DURATION, PROBE_TIMEOUT, ToolResult, build_result, limit_query, parse_argument,
+};
 
 const DEFAULT_RESULT_COUNT: u32 = 10;
 
@@ -35,12 +37,19 @@ struct VerifyArguments {
 
 #[tool_router(router = list_peer_tools, vis = "pub(super)")]
 impl McpServer {
-    /// Returns the address and the state of the agent that you act as.
+    /// Returns the address, the state and any delegators of the agent that you act as.
     #[tool(annotations(read_only_hint = true, open_world_hint = false))]
     async fn get_own_identity(&self) -> ToolResult {
         let query = self.agent.client().get_agent(self.agent.name());
         let info = limit_query(MAX_CALL_DURATION, query).await?;
-        build_result(json!({ "name": info.name, "address": info.address, "state": info.state }))
+        let query = self.agent.client().get_chain(self.agent.name());
+        let delegators = limit_query(PROBE_TIMEOUT, query).await?.delegators;
+        let mut identity =
+            json!({ "name": info.name, "address": info.address, "state": info.state });
+        if !delegators.is_empty() {
+            identity["delegators"] = json!(delegators);
+        }
+        build_result(identity)
     }
 
     /// Lists the aliases that your operator has given to known peers. An alias works as an address.

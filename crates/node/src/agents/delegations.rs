@@ -11,7 +11,7 @@ use zoweave_protocol::{AgentId, KeyState, Name, RotationSecret, Timestamp};
 use zoweave_runtime::RequestId;
 
 use super::requests::build_state_error;
-use super::rotations::RotationCommand;
+use super::rotations::{RotationCommand, build_sub_agent_error};
 use super::{AgentCommands, Services};
 use crate::contacts::resolve_address;
 use crate::identity::keys::RotationRequest;
@@ -20,12 +20,17 @@ use crate::keyring::Change;
 /// An agent that may sign delegations during this step.
 pub(super) struct Issuer {
     name: Name,
-    state: KeyState,
+    pub state: KeyState,
+    is_sub_agent: bool,
     secret: RotationSecret,
     chain: Option<DelegationChain>,
 }
 
 impl Issuer {
+    pub fn derive_sub_agent_secret(&self) -> RotationSecret {
+        if self.is_sub_agent { self.secret.clone() } else { self.secret.derive_sub_agent_secret() }
+    }
+
     pub fn sign_chain(
         &self,
         delegate: AgentId,
@@ -77,6 +82,11 @@ impl Services<'_, '_> {
             return Err(ApiError::invalid_request(message));
         }
         let (delegate, _) = resolve_address(self.context, self.identity, &delegate)?;
+        if let Some(controller) = self.identity.keys.get(delegate)
+            && self.identity.keys.is_sub_agent(delegate)
+        {
+            return Err(build_sub_agent_error(controller.name()));
+        }
         let expires_at = self.context.io.now.wall + Duration::from_millis(ttl_ms);
         let chain = self.prepare_issuer(agent)?.sign_chain(delegate, expires_at)?;
         if self.identity.get_agent(delegate).is_some() {
@@ -104,7 +114,7 @@ impl Services<'_, '_> {
         }
         let secret = keys.find_secret(id).ok_or_else(|| keys.secrets.build_missing_error())?;
         keys.record_issuer(&mut self.context.io.store, id);
-        Ok(Issuer { name: name.clone(), state, secret, chain })
+        Ok(Issuer { name: name.clone(), state, is_sub_agent: keys.is_sub_agent(id), secret, chain })
     }
 
     pub(super) fn get_delegation(&self, agent: &Name) -> Result<DelegationInfo, ApiError> {
@@ -118,6 +128,9 @@ impl Services<'_, '_> {
         text: Option<&str>,
     ) -> Result<DelegationInfo, ApiError> {
         let (id, now) = (self.identity.require_agent(agent)?.id(), self.context.io.now.wall);
+        if self.identity.keys.is_sub_agent(id) {
+            return Err(build_sub_agent_error(agent));
+        }
         let parse_chain = |text: &str| {
             let chain: DelegationChain = text.parse()?;
             chain.check_structure(id)?;

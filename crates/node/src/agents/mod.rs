@@ -11,12 +11,13 @@ mod requests;
 mod rotations;
 mod selections;
 mod status;
+mod sub_agents;
 
 use std::time::Duration;
 
 use zoweave_client::types::{KeyLogExport, RotateAgentsRequest};
 use zoweave_protocol::collections::HashMap;
-use zoweave_protocol::{Instant, key_log};
+use zoweave_protocol::{AgentId, Instant, key_log};
 use zoweave_runtime::RequestId;
 
 use self::creation::Creations;
@@ -27,6 +28,7 @@ use self::requests::Requests;
 use self::rotations::RotationCommand;
 use self::selections::Selection;
 use self::status::StatusRequests;
+use self::sub_agents::{SubAgentCreation, SubAgentCreations};
 use crate::command::IdentityCommand;
 use crate::identity::keys::RotationRequest;
 use crate::identity::{Agent, Identity};
@@ -48,6 +50,7 @@ pub(crate) struct AgentCommands {
     /// The access list names the hubs at which a restored node can have further agents.
     has_access_list: bool,
     creations: Creations,
+    sub_agent_creations: SubAgentCreations,
     pending_moves: Vec<PendingMove>,
     evacuations: Evacuations,
     /// The commands that wait for the keyring to store their new secret or invitation.
@@ -122,6 +125,11 @@ impl AgentCommands {
                 {
                     services.reply(request, error);
                 }
+            }
+            IdentityCommand::CreateSubAgents { parent, names, expires_at, wait } => {
+                let creation =
+                    SubAgentCreation { parent, names, expires_at, wait, created_count: 0 };
+                self.request_sub_agents(services, request, creation);
             }
             IdentityCommand::GetChain { agent } => {
                 services.reply(request, services.get_delegation(&agent));
@@ -202,7 +210,13 @@ impl AgentCommands {
         self.selections.swap_remove(&request);
         self.cancel_pending_move(services, request);
         self.creations.remove(request);
+        self.sub_agent_creations.remove(request);
         self.requests.cancel(request);
+    }
+
+    /// Whether an unanswered command may name the agent.
+    pub fn is_awaited(&self, id: AgentId) -> bool {
+        self.requests.is_awaited(id) || !self.selections.is_empty()
     }
 
     pub fn handle_event(&mut self, services: &mut Services, event: &Event) {
@@ -281,6 +295,7 @@ impl AgentCommands {
             && self.has_access_list)
             || services.context.federation.get_hub(default_hub).is_none();
         self.create_agents(services);
+        self.create_sub_agents(services);
         self.advance_selections(services);
         self.requests.flush(services);
         self.status_requests.flush(services, &self.discovery);
@@ -289,6 +304,7 @@ impl AgentCommands {
     pub fn next_timeout(&self) -> Option<Instant> {
         let timeouts = [
             self.creations.next_deadline(),
+            self.sub_agent_creations.next_deadline(),
             self.requests.next_timeout(),
             self.stop_deadline,
             Some(self.evacuations.next_timeout()),

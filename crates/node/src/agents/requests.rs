@@ -104,6 +104,10 @@ impl Requests {
         }
     }
 
+    pub fn is_awaited(&self, id: AgentId) -> bool {
+        self.0.contains_key(&id)
+    }
+
     pub fn cancel(&mut self, request: RequestId) {
         self.0.remove(request);
     }
@@ -233,12 +237,16 @@ impl Condition {
                 );
                 return Err(ApiError::new(ErrorCode::Timeout, message));
             }
-            return Ok(services.describe_agent(agent));
+            // A delegator's node may go offline after the reply, so only a stored revocation is a success.
+            if !matches!(self, Self::Rotated { change: Some(Change::Revoke(_)), .. }) {
+                return Ok(services.describe_agent(agent));
+            }
         }
         let reason = agent.explain_wait(services.links);
         let limit = match self {
             Self::Rotated { is_emergency: true, .. }
             | Self::Rotated { change: Some(Change::ReplaceSecret(_)), .. } => "",
+            _ if self.is_signed(agent) => "",
             _ => " until it restarts",
         };
         let message = format!(

@@ -94,6 +94,7 @@ impl Services<'_, '_> {
         }
         let keys = &self.identity.keys;
         (keys.ids_by_name().iter())
+            .filter(|(_, id)| !keys.is_sub_agent(**id))
             .filter(|(_, id)| {
                 !keys[**id].is_permanently_inactive() && !keys.secrets.has_recorded_retirement(**id)
             })
@@ -107,6 +108,10 @@ impl Services<'_, '_> {
         mut rotation: RotationRequest,
     ) -> Result<(AgentId, Condition), ApiError> {
         let id = self.identity.require_agent(name)?.id();
+        let is_sub_agent = self.identity.keys.is_sub_agent(id);
+        if is_sub_agent && rotation.change != Some(Change::Retire) {
+            return Err(build_sub_agent_error(name));
+        }
         if self.identity.keys[id].can_attach()
             && self.identity.keys.secrets.has_recorded_retirement(id)
             && rotation.change != Some(Change::Retire)
@@ -153,6 +158,7 @@ impl Services<'_, '_> {
                 return Err(build_state_error(agent));
             }
             AgentState::Recovering => {}
+            _ if is_sub_agent => {}
             state => {
                 let keys = &mut self.identity.keys;
                 keys.find_secret(id).ok_or_else(|| keys.secrets.build_missing_error())?;
@@ -178,6 +184,9 @@ impl Services<'_, '_> {
         }
         let agent = self.identity.require_agent(name)?;
         let id = agent.id();
+        if self.identity.keys.is_sub_agent(id) {
+            return Err(build_sub_agent_error(name));
+        }
         if (!agent.is_attached() || agent.controller.lacks_secret)
             && self.identity.keys.secrets.is_empty()
         {
@@ -189,4 +198,10 @@ impl Services<'_, '_> {
         }
         Ok((id, Condition::Recovered))
     }
+}
+
+pub(super) fn build_sub_agent_error(name: &Name) -> ApiError {
+    let message =
+        format!("{name:?} is a sub-agent, which keeps its keys, hub and chain until it retires");
+    ApiError::new(ErrorCode::InvalidState, message)
 }

@@ -120,8 +120,8 @@ fn explain_stall(context: &Context) -> Option<String> {
 }
 
 impl Services<'_, '_> {
-    pub(super) fn get_agent(&self, id: AgentId) -> Agent<'_> {
-        self.identity.get_agent(id).expect("no agent is ever removed")
+    pub(crate) fn get_agent(&self, id: AgentId) -> Agent<'_> {
+        self.identity.get_agent(id).expect("no agent is removed while a command names it")
     }
 
     /// `was_ready` is whether an earlier status of this process was `ready`.
@@ -203,11 +203,17 @@ impl Services<'_, '_> {
     pub(super) fn list_agents(&self, query: &ListQuery) -> Result<Page<AgentInfo>, ApiError> {
         let start = query.parse_after::<Name>()?.map_or(Bound::Unbounded, Bound::Excluded);
         let ids = self.identity.keys.ids_by_name().range::<Name, _>((start, Bound::Unbounded));
-        let agents = ids.map(|(_, id)| self.describe_agent(self.get_agent(*id)));
+        let keys = &self.identity.keys;
+        let is_listed =
+            |id: &AgentId| !(keys.is_sub_agent(*id) && keys[*id].is_permanently_inactive());
+        let agents = ids
+            .map(|(_, id)| *id)
+            .filter(is_listed)
+            .map(|id| self.describe_agent(self.get_agent(id)));
         Ok(query.collect_page(agents, |info| info.name.to_string()))
     }
 
-    pub(super) fn describe_agent(&self, agent: Agent) -> AgentInfo {
+    pub(crate) fn describe_agent(&self, agent: Agent) -> AgentInfo {
         let hub = self.context.federation.get_hub(agent.hub()).map(|hub| hub.name.clone());
         AgentInfo {
             name: agent.name().clone(),

@@ -8,12 +8,14 @@ use axum::http::request::Parts;
 use zoweave_client::types::limits::MAX_BATCH_ITEMS;
 use zoweave_client::types::{
     ApiError, BatchResults, ErrorCode, ListQuery, Name, PollRequest, PollResponse, SettleStatus,
+    Timestamp,
 };
 use zoweave_runtime::http::parse_bearer_token;
 
 use super::ApiState;
 use super::extract::check_range;
 use super::response::{HttpError, Json, JsonResult};
+use super::sub_agent_tokens::is_descendant;
 use super::tokens::{BearerToken, TokenInfo};
 use crate::command::InboxCommand;
 use crate::{Command, Reply};
@@ -26,7 +28,7 @@ pub(super) struct Caller {
     state: Arc<ApiState>,
     token: Arc<BearerToken>,
     authenticated_at: Instant,
-    /// The only agent that the token covers. `None` covers the whole node.
+    /// The only agent that the token covers, apart from its sub-agents. `None` covers the whole node.
     pub scope: Option<Name>,
 }
 
@@ -53,7 +55,7 @@ impl ApiState {
             Ok(Some(info)) => Ok(info),
             Ok(None) => Err(ApiError::new(
                 ErrorCode::Unauthorized,
-                "the bearer token is unknown or revoked",
+                "the bearer token is unknown, revoked or expired",
             )),
             Err(error) => {
                 tracing::warn!(%error, "cannot verify an API token");
@@ -185,7 +187,17 @@ impl Caller {
     }
 
     pub(super) fn require_agent(&self, agent: &Name) -> Result<(), ApiError> {
-        if self.scope.as_ref() == Some(agent) { Ok(()) } else { self.require_node_scope() }
+        let is_covered = |scope: &Name| scope == agent || is_descendant(agent, scope);
+        if self.scope.as_ref().is_some_and(is_covered) { Ok(()) } else { self.require_node_scope() }
+    }
+
+    /// Returns a function that creates a sub-agent's token, which is revoked together with the caller's.
+    pub(super) fn create_token_issuer(
+        &self,
+        expires_at: Timestamp,
+    ) -> impl Fn(&Name) -> String + use<> {
+        let token = self.token.clone();
+        move |agent| token.derive_sub_agent_token(agent.clone(), expires_at)
     }
 
     /// Checks an optional agent filter, and narrows an absent one to the token's agent.

@@ -10,6 +10,7 @@ mod large_bodies;
 mod response;
 mod routes;
 mod signer;
+mod sub_agent_tokens;
 mod terms;
 mod tokens;
 

@@ -54,6 +54,34 @@ where
     ) -> Result<Self, HttpError> {
         let caller = Caller::from_request_parts(parts, state).await?;
         caller.require_node_scope()?;
+        Self::for_caller(caller, parts, state).await
+    }
+}
+
+/// As [`Signer`], for any token. The handler checks that it covers the delegator.
+pub(super) struct DelegatingSigner(pub Signer);
+
+impl FromRequestParts<Arc<ApiState>> for DelegatingSigner {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(
+        parts: &mut Parts,
+        state: &Arc<ApiState>,
+    ) -> Result<Self, HttpError> {
+        let caller = Caller::from_request_parts(parts, state).await?;
+        Signer::for_caller(caller, parts, state).await.map(Self)
+    }
+}
+
+impl<Q: DeserializeOwned + Send> Signer<Q>
+where
+    Wait: for<'a> From<&'a Q>,
+{
+    async fn for_caller(
+        caller: Caller,
+        parts: &mut Parts,
+        state: &Arc<ApiState>,
+    ) -> Result<Self, HttpError> {
         let Query(query) = Query::<Q>::from_request_parts(parts, state).await?;
         let wait = Wait::from(&query).get_duration(DEFAULT_WAIT)?;
         let mut secrets = Vec::new();

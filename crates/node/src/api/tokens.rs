@@ -10,13 +10,14 @@ use std::fs;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zoweave_protocol::{Digest, Name};
+use zoweave_protocol::{Digest, Name, Timestamp};
 use zoweave_runtime::files;
 
+use super::sub_agent_tokens::{SubAgentToken, read_wall_time};
 use crate::Command;
 use crate::access_journal::{AccessChange, AccessEntry, append_entries};
 use crate::command::TokenCommand;
@@ -58,6 +59,10 @@ pub(super) struct BearerToken {
     /// `None` for the default token.
     name: Option<Name>,
     path: PathBuf,
+    /// Present in a sub-agent's token. `name` and `path` are then those of the token that it derives from.
+    sub_agent: Option<SubAgentToken>,
+    /// The digest of the stored token, once a sub-agent's token is verified.
+    issuer_digest: OnceLock<Digest>,
     /// The result of the last verification, and the version of `path` that it applies to.
     verification: Mutex<Option<(FileVersion, TokenInfo)>>,
 }
@@ -82,10 +87,22 @@ pub enum TokenError {
 impl BearerToken {
     pub(super) fn wrap_command(&self, command: Command) -> TokenCommand {
         TokenCommand {
-            token_digest: Digest::hash_bytes(self.text.as_bytes()),
-            is_default_token: self.name.is_none(),
+            token_digest: self.compute_stored_digest(),
+            is_default_token: self.name.is_none() && self.sub_agent.is_none(),
             command: Box::new(command),
         }
+    }
+
+    pub(super) fn derive_sub_agent_token(&self, agent: Name, expires_at: Timestamp) -> String {
+        let expires_at =
+            self.sub_agent.as_ref().map_or(expires_at, |own| own.expires_at.min(expires_at));
+        SubAgentToken::sign(self.compute_stored_digest(), agent, expires_at)
+            .format_text(self.name.as_ref())
+    }
+
+    fn compute_stored_digest(&self) -> Digest {
+        (self.issuer_digest.get().copied())
+            .unwrap_or_else(|| Digest::hash_bytes(self.text.as_bytes()))
     }
 }
 
@@ -100,7 +117,9 @@ impl Tokens {
             Some(name) => self.get_token_path(name),
             None => self.secrets_directory.join(DEFAULT_TOKEN_FILE),
         };
-        BearerToken { text: text.to_owned(), name, path, verification: Mutex::default() }
+        let sub_agent = text.rsplit(':').next().and_then(SubAgentToken::parse);
+        let (issuer_digest, verification) = Default::default();
+        BearerToken { text: text.to_owned(), name, path, sub_agent, issuer_digest, verification }
     }
 
     /// Returns `None` if `token` is not valid. It compares digests, so timing reveals no prefix.
@@ -108,6 +127,9 @@ impl Tokens {
         &self,
         token: &BearerToken,
     ) -> Result<Option<TokenInfo>, TokenError> {
+        if token.sub_agent.as_ref().is_some_and(|own| own.expires_at <= read_wall_time()) {
+            return Ok(None);
+        }
         let version = read_file_version(&token.path);
         let mut verification = token.verification.lock().expect("no verification panics");
         if let Some((_, info)) = verification.as_ref().filter(|(old, _)| Some(*old) == version) {
@@ -126,9 +148,18 @@ impl Tokens {
             },
         };
         let digest = Digest::hash_bytes(token.text.as_bytes());
-        let info = file
-            .filter(|file| !token.text.is_empty() && file.digest == digest)
-            .map(|file| file.info);
+        let info = file.and_then(|file| match &token.sub_agent {
+            None => (!token.text.is_empty() && file.digest == digest).then_some(file.info),
+            Some(own) => {
+                // Anyone knows the digest of an emptied default token.
+                let is_valid = file.digest != Digest::hash_bytes(b"")
+                    && own.verify(file.digest, file.info.agent.as_ref());
+                is_valid.then(|| {
+                    token.issuer_digest.get_or_init(|| file.digest);
+                    TokenInfo { agent: Some(own.agent.clone()), ..file.info }
+                })
+            }
+        });
         *verification = version.zip(info.clone());
         Ok(info)
     }

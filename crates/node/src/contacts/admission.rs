@@ -148,10 +148,10 @@ fn sends_or_consumes(command: &Command) -> bool {
 
 /// Whether `command` reads stored messages, tasks or events, or changes what a later revocation of its token cannot undo.
 fn needs_verified_token(command: &Command) -> bool {
-    use IdentityCommand::{Create, Get, GetStatus, List};
+    use IdentityCommand::{Create, Get, GetChain, GetStatus, List};
     match command {
         Command::Identity(command) => {
-            !matches!(command, GetStatus | Create { .. } | List(_) | Get { .. })
+            !matches!(command, GetStatus | Create { .. } | List(_) | Get { .. } | GetChain { .. })
         }
         Command::Inbox(command) => !matches!(
             command,
@@ -173,7 +173,7 @@ fn needs_verified_token(command: &Command) -> bool {
         Command::Files(command) => {
             matches!(command, FilesCommand::Delete(_) | FilesCommand::List(_))
         }
-        Command::Events(_) | Command::WithToken(_) => true,
+        Command::Events(_) | Command::Lifetime(_) | Command::WithToken(_) => true,
         Command::Pins(_) | Command::Monitoring(_) | Command::Replica(_) => false,
     }
 }

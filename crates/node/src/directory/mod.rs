@@ -107,6 +107,12 @@ impl Directory {
             Event::AgentAttached { agent } | Event::ChainChanged { agent } => {
                 self.send_update(context, identity, agent);
             }
+            Event::AgentRemoved { agent } => {
+                self.retries.cancel(&agent);
+                self.new_tags.swap_remove(&agent);
+                context.io.store.delete(&OWN_CARDS, &agent);
+                context.io.store.delete(&WITHDRAWAL_TIMES, &agent);
+            }
             Event::LookupFinished { agent } => self.searches.handle_lookup_finished(agent),
             _ => {}
         }

@@ -135,6 +135,10 @@ impl Cosigners {
         })
     }
 
+    pub fn cancel_submission(&mut self, id: AgentId) {
+        self.replications.swap_remove(&id);
+    }
+
     pub fn handle_link_closed(&mut self, link: LinkId, now: Instant, is_refused: bool) {
         for peer in self.peers.values_mut() {
             peer.dialer.handle_attempt_failure(link, is_refused);
@@ -280,7 +284,9 @@ impl Identity {
             return;
         };
         for result in results {
-            if let Some(request) = self.cosigners.peers[&hub].unanswered.swap_remove(&result.tag) {
+            if let Some(request) = self.cosigners.peers[&hub].unanswered.swap_remove(&result.tag)
+                && self.keys.get(request.id).is_some()
+            {
                 self.handle_submission_result(context, hub, request, result);
             }
         }

@@ -66,6 +66,15 @@ impl Enrollments {
         is_signing
     }
 
+    pub fn remove_agents(&mut self, ids: &HashSet<AgentId>) {
+        self.urgent_agents.retain(|id| !ids.contains(id));
+        for id in ids {
+            self.queued_agents.swap_remove(id);
+            self.missing_events.swap_remove(id);
+            self.home_hubs.values_mut().for_each(|hub| _ = hub.waiting_agents.swap_remove(id));
+        }
+    }
+
     pub fn next_timeout(&self) -> Option<Instant> {
         let hubs = self.home_hubs.values().filter(|hub| !hub.waiting_agents.is_empty());
         let renewal_time = (!self.queued_agents.is_empty()).then_some(self.next_renewal_time);
@@ -155,7 +164,7 @@ impl Identity {
                 continue;
             }
             hub.unanswered_count = 0;
-            let members = self.keys.iter().filter(|keys| keys.witness_group() == home);
+            let members = self.keys.iter_all().filter(|keys| keys.witness_group() == home);
             let (unnoticed, noticed): (Vec<_>, Vec<_>) =
                 members.map(|keys| keys.id()).partition(|&id| self.lacks_notice(id));
             let (urgent, idle): (Vec<_>, Vec<_>) =

@@ -18,6 +18,7 @@ pub mod keys;
 mod move_preparations;
 mod owner_proofs;
 mod planner;
+mod removal;
 pub mod sessions;
 mod verdicts;
 
@@ -96,7 +97,7 @@ impl Identity {
         Some(self.build_agent(self.keys.get(id)?))
     }
 
-    /// Agents keep their index, and new ones get the next.
+    /// Agents keep their index, and new ones get the next. Sub-agents have none.
     pub fn get_agent_at(&self, index: usize) -> Option<Agent<'_>> {
         Some(self.build_agent(self.keys.get_at(index)?))
     }
@@ -244,7 +245,7 @@ impl Identity {
         }
         links.connect_to_group(keys.secrets.default_hub());
         let mut cosigners = Cosigners::default();
-        for controller in keys.iter() {
+        for controller in keys.iter_all() {
             if controller.has_unacknowledged_emergency(&context.io.store) {
                 cosigners.submit_tip(context, controller);
             }

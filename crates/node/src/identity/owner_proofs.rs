@@ -57,7 +57,7 @@ pub(super) fn apply_restore_mark(store: &mut Store, keys: &Keys) {
         if keys.iter().next().is_some() {
             mark_restore_unchecked(store);
         }
-        keys.iter().for_each(|controller| mark_restored_log(store, controller.id()));
+        keys.iter_all().for_each(|controller| mark_restored_log(store, controller.id()));
     }
 }
 
@@ -258,6 +258,7 @@ impl Identity {
     /// Whether a new agent may repeat one that both the node and its group have lost.
     fn may_be_forgotten(&self, store: &Store, id: AgentId) -> bool {
         self.keys[id].tip().sequence_number == 0
+            && !self.keys.is_sub_agent(id)
             && !self.sessions.describe_state(&self.keys[id]).has_attached
             && (store.contains(&UNCHECKED_RESTORE, &())
                 || self.get_rotation_bound(store, id).is_some())

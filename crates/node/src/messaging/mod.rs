@@ -14,6 +14,7 @@ mod files;
 mod inbox;
 mod outbox;
 mod paged_scan;
+mod removal;
 mod retention_scan;
 mod services;
 mod stored_send;
@@ -328,6 +329,7 @@ impl Pipeline {
             }
             Event::ClaimsRequired { agent } => self.inbox.collect_claims(agent),
             Event::AgentBlocked { agent } => self.handle_blocked_agent(services, agent),
+            Event::AgentRemoved { agent } => self.remove_agent(services, agent),
             Event::AccessRuleChanged { agent, sender } => {
                 self.inbox.handle_access_change(services, agent, sender)
             }

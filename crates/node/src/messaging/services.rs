@@ -86,10 +86,9 @@ impl Services<'_, '_> {
         id: MessageId,
         expires_at: Timestamp,
     ) -> LoggedClaim {
-        let agent = self.identity.get_agent(agent).expect("the agent has a session");
         LoggedClaim {
             expires_at,
-            digest: LoggedClaim::compute_digest(agent.name(), sender, id),
+            digest: LoggedClaim::compute_digest(self.get_log_name(agent), sender, id),
             position: None,
         }
     }
@@ -106,6 +105,12 @@ impl Services<'_, '_> {
         ClaimPosition::from_send(self.identity.get_agent(agent)?.name(), sender, &send?, kind)
     }
 
+    /// Returns the name that keys the agent's digests in the session log. A removed sub-agent's
+    /// records outlast it, but it reports nothing and has no import.
+    pub fn get_log_name(&self, agent: AgentId) -> &str {
+        self.identity.get_agent(agent).map_or("", |agent| agent.name())
+    }
+
     pub fn get_fence(&self, agent: AgentId) -> u32 {
         self.identity.get_agent(agent).map_or(0, Agent::fence)
     }
@@ -116,7 +121,8 @@ impl Services<'_, '_> {
 
     /// Returns why `agent` will not attach again without an operator, if that is so.
     pub fn get_terminal_reason(&self, agent: AgentId) -> Option<FailureReason> {
-        match self.get_agent_state(agent)? {
+        // Only a retired sub-agent is removed.
+        match self.get_agent_state(agent).unwrap_or(AgentState::Retired) {
             AgentState::Conflict => Some(FailureReason::Conflict),
             AgentState::Duplicitous => Some(FailureReason::Duplicitous),
             AgentState::Retired => Some(FailureReason::Retired),

@@ -7,6 +7,7 @@
 
 mod commands;
 mod delegations;
+mod expiry;
 mod resolver;
 mod sender;
 mod standby_watch;
@@ -43,6 +44,7 @@ pub struct Pins {
     resolver: Resolver,
     watch_list: WatchList,
     is_access_list_merged: bool,
+    next_deletion_time: Instant,
     refused_agents: HashSet<AgentId>,
 }
 
@@ -109,6 +111,7 @@ impl Pins {
             resolver: Resolver::default(),
             watch_list: WatchList::default(),
             is_access_list_merged: false,
+            next_deletion_time: Instant(0),
             refused_agents: HashSet::default(),
         }
     }
@@ -147,6 +150,7 @@ impl Pins {
         self.table.evict_unused_pins(now, settings);
         self.resolver.renewed_notices.evict_unused(now, settings.notice_refresh_interval());
         self.delegations.flush(context);
+        self.delete_expired_pins(context);
         self.handle_lookup_timeouts(context);
         for (agent, tip) in self.table.take_admissible_pins(context.io) {
             self.watch_list.queue_entry(agent, tip);
@@ -211,6 +215,7 @@ impl Pins {
             let old_pin = self.table.get_pin(&context.io.store, agent);
             let (was_pinned, hub) = (old_pin.is_some(), old_pin.map_or(hub, |pin| pin.account_hub));
             table::charge_events(&mut context.io.store, hub, merge.appended.len());
+            expiry::schedule_deletion(context, &state);
             self.update_pin(context, state, |pin| pin.account_hub = hub);
             if was_pinned {
                 context.emit(Event::PinAdvanced { agent, fence });

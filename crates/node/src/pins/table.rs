@@ -240,6 +240,17 @@ impl PinTable {
         IndexChange::Moved
     }
 
+    pub fn delete_pin(&mut self, store: &mut Store, agent: AgentId) {
+        let Some(pin) = store.get(&PINS, &agent) else { return };
+        for sequence_number in 0..=pin.state.tip.sequence_number {
+            store.delete(&PEER_EVENTS, &(agent, sequence_number));
+            store.release_account(&build_account(pin.account_hub), EVENT_BYTES);
+        }
+        store.delete(&PINS_BY_RECENCY, &pin.recency_key());
+        store.delete(&PINS, &agent);
+        self.cache.remove(&agent);
+    }
+
     /// The pins stay in the store. By their next use, their [`KnownNotice`] has been replaced.
     pub fn evict_unused_pins(&mut self, now: Instant, settings: &Settings) {
         self.cache.evict_unused(now, settings.notice_refresh_interval());
@@ -326,7 +337,6 @@ pub(super) fn list_forks(
     store.scan(&FORKS, (start, Bound::Unbounded), limit)
 }
 
-/// Pinned events are never deleted, so nothing releases them.
 pub(super) fn charge_events(store: &mut Store, hub: HubId, event_count: usize) {
     let account = build_account(hub);
     (0..event_count).for_each(|_| store.charge_account(&account, EVENT_BYTES));

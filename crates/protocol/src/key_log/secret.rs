@@ -111,6 +111,11 @@ impl RotationSecret {
                 || self.can_rotate(name, &KeyState::from_verified_event(event)))
     }
 
+    /// Derives the secret of sub-agents' keys. Its owner tag differs, so no restore regains them.
+    pub fn derive_sub_agent_secret(&self) -> Self {
+        Self::from_bytes(self.derive_bytes("sub-agents", &()))
+    }
+
     pub fn derive_owner_tag(&self) -> OwnerTag {
         OwnerTag(self.derive_bytes("owner", &()))
     }

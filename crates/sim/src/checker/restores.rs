@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use zoweave_client::types::ReceivedMessage;
-use zoweave_node::read_stored_keys;
+use zoweave_node::{is_sub_agent, read_stored_keys};
 use zoweave_protocol::{AgentId, TaskId, TaskState};
 
 use super::{Check, Exemption, Model, ensure};
@@ -103,9 +103,10 @@ impl RestoreCheck {
         let parent = find_branch(&self.parents, source_node, backup.history_length);
         self.parents.insert(branch, (parent, backup.history_length));
         let mut lost_tips = self.published_tips.clone();
-        for state in
-            read_stored_keys(&backup.snapshot.open_store()).iter().map(|keys| &keys.key_state)
-        {
+        let store = backup.snapshot.open_store();
+        // `read_stored_keys` omits sub-agents, and each stored one has its inception.
+        lost_tips.retain(|&agent, (tip, _)| *tip > 0 || !is_sub_agent(&store, agent));
+        for state in read_stored_keys(&store).iter().map(|keys| &keys.key_state) {
             lost_tips.retain(|agent, (tip, _)| {
                 *agent != state.agent || *tip > state.tip.sequence_number
             });

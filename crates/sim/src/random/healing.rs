@@ -67,8 +67,14 @@ impl Driver {
                 self.simulation.submit_command(node, ContactsCommand::SetAccessRule(rule));
             self.simulation.wait_for_reply(request);
         }
+        let has_delegations = self.profile.scenario == Some(Scenario::Delegations);
+        if has_delegations {
+            // A claim that its consumer may have seen is withheld after its chain's end, until that consumer dies.
+            (0..self.simulation.node_count())
+                .for_each(|node| self.simulation.restart_consumer(node));
+        }
         self.require_within(timeout, Property::Progress, Self::check_outcomes)?;
-        if self.profile.scenario == Some(Scenario::Delegations) {
+        if has_delegations {
             self.send_after_notices_expire();
             self.require_within(timeout, Property::Progress, Self::check_outcomes)?;
             self.remove_chains();

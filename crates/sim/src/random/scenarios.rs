@@ -167,7 +167,8 @@ impl Scenario {
                 partition_view 20, roll_back_member 20, delay_frames 30
             ),
             Self::Delegations => list_actions!(
-                issue_delegation 100, send_as_delegate 100, revoke_delegation 90, rotate_routinely 60,
+                issue_delegation 100, send_as_delegate 100, spawn_sub_agent 50,
+                revoke_delegation 90, rotate_routinely 60,
                 rotate_in_emergency 40, replace_secret 15, move_agent 20, retire_agent 10, open_task 30,
                 update_task 30, stall_consumer 50, stop_node 50, stop_hub 40, restore_node 60,
                 restore_hub 50, force_failover 30, cut_links 30, delay_frames 25, wait_for_minutes 15

@@ -9,7 +9,7 @@ use zoweave_protocol::delegation::{Delegation, DelegationChain};
 use zoweave_runtime::RequestId;
 
 use super::commands::ROUND_WAIT;
-use crate::history::DelegationFact;
+use crate::history::{DelegationFact, OperatorAction};
 use crate::{Agent, Observation, Simulation};
 
 impl Simulation {
@@ -64,6 +64,55 @@ impl Simulation {
         let reply = self.wait_for_reply(request).expect("the node is running");
         let mut results = BatchResults::<AgentInfo>::try_from(reply).expect("the call is accepted");
         results.remove(0).expect("the revocation is signed")
+    }
+
+    #[track_caller]
+    pub fn create_sub_agent(&mut self, parent: &Agent, name: &str, ttl: Duration) -> Agent {
+        let request = self.submit_sub_agent(parent, name, ttl);
+        self.wait_until(|simulation| simulation.is_request_finished(request));
+        self.take_sub_agent(parent, request, ttl).expect("the sub-agent is created")
+    }
+
+    pub fn submit_sub_agent(&mut self, parent: &Agent, name: &str, ttl: Duration) -> RequestId {
+        let (names, expires_at) =
+            (vec![name.parse().expect("the name is valid")], self.wall_time() + ttl);
+        let command = IdentityCommand::CreateSubAgents {
+            parent: parent.name.clone(),
+            names,
+            expires_at,
+            wait: ROUND_WAIT,
+        };
+        self.submit_command(parent.node, command)
+    }
+
+    /// Records the sub-agent, if the node has answered `request` with an attached one. At most `ttl` of its lifetime remains.
+    pub fn take_sub_agent(
+        &mut self,
+        parent: &Agent,
+        request: RequestId,
+        ttl: Duration,
+    ) -> Option<Agent> {
+        let mut results =
+            BatchResults::<AgentInfo>::try_from(self.node_replies.remove(&request)??).ok()?;
+        let AgentInfo { name, id, address, .. } =
+            results.remove(0).ok().filter(|info| info.witnessed)?;
+        let (node, delegator) = (parent.node, parent.id);
+        let agent = Agent { node, name, id, address };
+        self.world.record_observation(Observation::AgentCreated { agent: agent.clone() });
+        let (names, action) = (vec![agent.name.clone()], OperatorAction::Retirement);
+        self.world.record_observation(Observation::OperatorActed { node, names, action });
+        self.record_fact(DelegationFact::IssueRequested {
+            request,
+            delegator,
+            delegate: id,
+            ttl: Duration::ZERO,
+        });
+        self.record_fact(DelegationFact::Issued {
+            request,
+            sequence_number: u32::MAX,
+            remaining_time: ttl,
+        });
+        Some(agent)
     }
 
     pub(super) fn record_emergency(&mut self, node: usize, command: &Command) {

@@ -4,9 +4,13 @@ mod rotation;
 pub mod signing;
 mod spread;
 
+use std::time::Duration;
+
 use anyhow::Result;
-use zoweave_client::Client;
-use zoweave_client::types::{AgentInfo, AgentState, ApiError, ErrorCode, Name};
+use zoweave_client::types::{
+    AgentInfo, AgentState, ApiError, ErrorCode, Name, SubAgent, SubAgentsRequest,
+};
+use zoweave_client::{Client, to_milliseconds};
 
 use self::rotation::{MoveArguments, RecoverArguments, RetireArguments, RotateArguments};
 use self::signing::{SigningArguments, check_results, print_results};
@@ -22,6 +26,17 @@ pub enum AgentCommand {
         /// Create NAME-0 to NAME-(COUNT - 1) for each name
         #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
         count: Option<u32>,
+        #[command(flatten)]
+        signing: SigningArguments,
+    },
+    /// Create short-lived agents that act for PARENT, and print the name, address and token of each
+    Spawn {
+        parent: Name,
+        #[arg(long, default_value_t = 1)]
+        count: u32,
+        /// They retire after this time; at most 7d
+        #[arg(long, default_value = "1h", value_parser = humantime::parse_duration)]
+        ttl: Duration,
         #[command(flatten)]
         signing: SigningArguments,
     },
@@ -52,6 +67,20 @@ impl AgentCommand {
                 let results = results.into_iter().map(|result| require_usable(result?)).collect();
                 print_results(output, &results, |agent| agent.address.to_string())?;
                 check_results(&results)
+            }
+            Self::Spawn { parent, count, ttl, signing } => {
+                let signer = signing.load_signer(client)?;
+                let request = SubAgentsRequest { count, ttl_ms: to_milliseconds(ttl) };
+                let client = signer.create_client()?;
+                let sub_agents =
+                    client.create_sub_agents(&parent, &request, signer.timeout).await?;
+                for sub_agent @ SubAgent { agent, token, .. } in &sub_agents {
+                    output.print(
+                        sub_agent,
+                        format_args!("{} {} {token}", agent.name, agent.address),
+                    )?;
+                }
+                check_results(&sub_agents.into_iter().map(|item| Ok(item.agent)).collect())
             }
             Self::List => {
                 let agents = client.list_agents().await?;

@@ -14,6 +14,7 @@ mod retirements;
 mod rotations;
 mod status;
 mod stream;
+mod sub_agents;
 mod submissions;
 mod tasks;
 mod transcripts;
@@ -43,6 +44,7 @@ pub(super) fn build_routes() -> Routes {
         .merge(rotations::build_routes())
         .merge(retirements::build_routes())
         .merge(delegations::build_routes())
+        .merge(sub_agents::build_routes())
         .merge(messages::build_routes())
         .merge(inbox::build_routes())
         .merge(tasks::build_routes())

@@ -245,7 +245,10 @@ impl Controller {
     ) {
         let (store, now) = (&mut context.io.store, context.io.clock.run_time());
         let old_key = std::mem::replace(&mut self.stored.keys, keys).decryption_key;
-        tables::write_old_key(store, (self.id(), self.tip().sequence_number), &old_key, now);
+        // A retired agent opens no envelope.
+        if !event.is_retirement() {
+            tables::write_old_key(store, (self.id(), self.tip().sequence_number), &old_key, now);
+        }
         tables::write_event(store, event);
         self.stored.key_state =
             KeyState { fence: self.fence(), ..KeyState::from_verified_event(event) };

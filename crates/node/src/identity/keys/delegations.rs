@@ -41,6 +41,12 @@ impl Keys {
         context.emit(Event::ChainChanged { agent: id });
     }
 
+    pub(super) fn delete_delegation_rows(&mut self, store: &mut Store, id: AgentId) {
+        self.chains.swap_remove(&id);
+        store.delete(&CHAINS, &id);
+        store.delete(&ISSUERS, &id);
+    }
+
     pub fn record_issuer(&self, store: &mut Store, id: AgentId) {
         if !store.contains(&ISSUERS, &id) {
             store.put(&ISSUERS, &id, &());

@@ -10,6 +10,7 @@ mod recovery;
 mod revocations;
 mod rotation;
 mod secrets;
+mod sub_agents;
 mod tables;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,9 +23,11 @@ use zoweave_protocol::{AgentId, HubId, KeyEvent, KeyState, Name, OwnerTag, Rotat
 
 pub use self::controller::{Controller, Phase, ResealingState};
 pub use self::permit::SigningPermit;
-use self::rotation::build_registration;
 pub use self::rotation::{RotationDraft, RotationRequest};
+use self::rotation::{SignedRotation, build_registration};
 pub(crate) use self::secrets::Secrets;
+pub use self::sub_agents::is_sub_agent;
+pub use self::sub_agents::{Lifetime, SubAgentLog};
 pub(super) use self::tables::AGENTS;
 pub(crate) use self::tables::LOGS;
 use self::tables::{StoredAgent, StoredPhase};
@@ -33,7 +36,11 @@ use crate::links::Links;
 use crate::{Context, Event};
 
 pub struct Keys {
+    /// All agents but the sub-agents. None is ever removed, so each keeps its index.
     controllers: HashMap<AgentId, Controller>,
+    sub_agents: HashMap<AgentId, Controller>,
+    lifetimes: HashMap<AgentId, Lifetime>,
+    retirements: HashMap<AgentId, SignedRotation>,
     ids_by_name: BTreeMap<Name, AgentId>,
     chains: HashMap<AgentId, DelegationChain>,
     /// How many agents have each secret, inactive ones included.
@@ -59,13 +66,14 @@ pub struct NewAgent<'a> {
 
 impl Keys {
     pub fn get(&self, id: AgentId) -> Option<&Controller> {
-        self.controllers.get(&id)
+        self.controllers.get(&id).or_else(|| self.sub_agents.get(&id))
     }
 
     pub fn get_at(&self, index: usize) -> Option<&Controller> {
         Some(self.controllers.get_index(index)?.1)
     }
 
+    /// Lists the agents that the node's own secrets control, and so no sub-agent.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &Controller> {
         self.controllers.values()
     }
@@ -86,7 +94,11 @@ impl Keys {
 
     pub(super) fn load(context: &Context) -> Self {
         let rows = context.io.store.scan(&tables::AGENTS, .., usize::MAX);
+        let (lifetimes, retirements) = sub_agents::load_rows(&context.io.store);
         let mut keys = Self {
+            sub_agents: HashMap::default(),
+            lifetimes,
+            retirements,
             controllers: HashMap::with_capacity_and_hasher(rows.len(), Default::default()),
             ids_by_name: BTreeMap::new(),
             chains: delegations::load_chains(&context.io.store),
@@ -198,7 +210,9 @@ impl Keys {
     fn insert_controller(&mut self, controller: Controller) -> &Controller {
         *self.owner_tag_counts.entry(controller.registration().owner_tag).or_default() += 1;
         self.ids_by_name.insert(controller.name().clone(), controller.id());
-        self.controllers.entry(controller.id()).insert_entry(controller).into_mut()
+        let is_sub_agent = self.is_sub_agent(controller.id());
+        let controllers = if is_sub_agent { &mut self.sub_agents } else { &mut self.controllers };
+        controllers.entry(controller.id()).insert_entry(controller).into_mut()
     }
 }
 
@@ -211,12 +225,13 @@ impl Index<AgentId> for Keys {
     type Output = Controller;
 
     fn index(&self, id: AgentId) -> &Controller {
-        &self.controllers[&id]
+        self.get(id).expect("the node has the agent")
     }
 }
 
 impl IndexMut<AgentId> for Keys {
     fn index_mut(&mut self, id: AgentId) -> &mut Controller {
-        &mut self.controllers[&id]
+        let controller = self.controllers.get_mut(&id).or_else(|| self.sub_agents.get_mut(&id));
+        controller.expect("the node has the agent")
     }
 }

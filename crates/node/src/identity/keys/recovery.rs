@@ -270,7 +270,7 @@ impl Keys {
 
     /// Whether a later event that the journal lacks took control away from an available secret.
     pub fn has_foreign_secret_change(&mut self, id: AgentId) -> bool {
-        let controller = &self.controllers[&id];
+        let Some(controller) = self.controllers.get(&id) else { return false };
         let Some(recovery) = controller.recovery() else { return false };
         let is_recorded = recovery.later_events.iter().any(|event| {
             let change = self.secrets.get_recorded_change(id, event.sequence_number());
@@ -315,7 +315,8 @@ impl Keys {
 
     /// Stores the later events with their keys, since mail may be sealed to any of them.
     fn adopt_later_events(&mut self, context: &mut Context, id: AgentId) {
-        let controller = &mut self.controllers[&id];
+        let controller = self.controllers.get_mut(&id).or_else(|| self.sub_agents.get_mut(&id));
+        let controller = controller.expect("the node has the agent");
         let Some(recovery) = controller.recovery_mut() else { return };
         for event in std::mem::take(&mut recovery.later_events) {
             let keys = (self.secrets.list_secrets())

@@ -8,6 +8,7 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use zoweave_client::types::{ApiError, ErrorCode, EventData};
 use zoweave_protocol::delegation::Revocation;
 use zoweave_protocol::key_log::{AgentKeys, RotationKind};
@@ -71,7 +72,7 @@ enum EventSource {
 }
 
 /// An event with all else that its commit needs from the secret.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct SignedRotation {
     pub event: KeyEvent,
     keys: AgentKeys,
@@ -302,6 +303,9 @@ impl Keys {
         let prepared_change = self[id].pending_change().filter(|_| self[id].is_change_prepared());
         let change = self.select_change(id, sequence_number, prepared_change);
         let source = self.find_event_secrets(id, change).or_else(|| {
+            if self.is_sub_agent(id) {
+                return Some(EventSource::Presigned(Box::new(self.get_retirement(id)?)));
+            }
             let mut events = self[id].rotation.as_ref()?.presigned.iter();
             let event =
                 events.find(|event| (event.prior_tip, event.change) == (prior.tip, change))?;
@@ -330,6 +334,9 @@ impl Keys {
         sequence_number: u32,
         prepared_change: Option<Change>,
     ) -> Option<Change> {
+        if self.is_sub_agent(id) {
+            return Some(Change::Retire);
+        }
         // Every event that the node has signed is either ordinary or recorded.
         let may_change = !self.secrets.may_have_signed(id, sequence_number);
         self.secrets
@@ -350,7 +357,7 @@ impl Keys {
     }
 
     fn find_event_secrets(&mut self, id: AgentId, change: Option<Change>) -> Option<EventSource> {
-        let secret = self.find_secret(id)?;
+        let secret = self.find_secret(id).filter(|_| !self.is_sub_agent(id))?;
         // Otherwise each attempt would add the ordinary event of a change that cannot follow.
         self.find_next_secret(&secret, self[id].pending_change())?;
         Some(EventSource::Secrets { next_secret: self.find_next_secret(&secret, change)?, secret })
@@ -358,7 +365,9 @@ impl Keys {
 
     /// Returns the secret that can sign the event after the agent's latest one.
     pub fn find_secret(&mut self, id: AgentId) -> Option<RotationSecret> {
-        let controller = &self.controllers[&id];
+        let Some(controller) = self.controllers.get(&id) else {
+            return self.find_sub_agent_secret(id);
+        };
         let Some(recovery) = controller.recovery() else {
             return self.secrets.find_by_tag(controller.registration().owner_tag);
         };
@@ -371,8 +380,7 @@ impl Keys {
     pub fn take_permit_or_record(&mut self, draft: &RotationDraft) -> Option<SigningPermit> {
         let (id, sequence_number) = (draft.prior.agent, draft.prior.tip.sequence_number + 1);
         let is_ready = self[id].has_permit()
-            && draft
-                .change
+            && (draft.change.filter(|_| !self.is_sub_agent(id)))
                 .is_none_or(|change| self.secrets.poll_recording(id, sequence_number, change));
         self[id].permit.take_if(|_| is_ready)
     }
@@ -412,8 +420,10 @@ impl Keys {
             crate::contacts::record_recovered_keys(&mut context.io.store, id, &keys);
         }
         self.commit_recovery(context, id);
-        self.limit_key_revocation(id, prior.tip.sequence_number);
-        self.record_signed_rotation(id, tip.sequence_number);
+        if !self.is_sub_agent(id) {
+            self.limit_key_revocation(id, prior.tip.sequence_number);
+            self.record_signed_rotation(id, tip.sequence_number);
+        }
 
         let former_tag = self[id].registration().owner_tag;
         *self.owner_tag_counts.get_mut(&former_tag).expect("each agent is counted") -= 1;

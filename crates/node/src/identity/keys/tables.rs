@@ -11,6 +11,7 @@ use zoweave_runtime::{Io, Store, Table};
 
 use super::RecoveryCause;
 use super::departure::Departure;
+use super::sub_agents::is_sub_agent;
 use crate::{Reply, table_ids};
 
 pub(in crate::identity) const AGENTS: Table<AgentId, (StoredAgent, StoredPhase)> =
@@ -57,7 +58,7 @@ pub struct StoredKeys {
     pub owner_tag: OwnerTag,
 }
 
-/// Reads the current keys of every agent from a node's store.
+/// Reads the current keys of every agent but the sub-agents from a node's store.
 pub fn read_stored_keys(store: &Store) -> Vec<StoredKeys> {
     let convert = |StoredAgent { name, key_state, keys, fence, registration, .. }| StoredKeys {
         name,
@@ -66,7 +67,8 @@ pub fn read_stored_keys(store: &Store) -> Vec<StoredKeys> {
         fence,
         owner_tag: registration.owner_tag,
     };
-    store.scan(&AGENTS, .., usize::MAX).into_iter().map(|(_, (agent, _))| convert(agent)).collect()
+    let rows = store.scan(&AGENTS, .., usize::MAX).into_iter();
+    rows.filter(|(id, _)| !is_sub_agent(store, *id)).map(|(_, (agent, _))| convert(agent)).collect()
 }
 
 /// Whether `store`, which may be a hub's, belongs to a node with agents.
@@ -85,6 +87,11 @@ pub(super) fn read_event(store: &Store, agent: AgentId, sequence_number: u32) ->
 
 pub(super) fn write_event(store: &mut Store, event: &KeyEvent) {
     store.put(&LOGS, &(event.agent(), event.sequence_number()), event);
+}
+
+pub(super) fn delete_agent(store: &mut Store, agent: AgentId, last_sequence_number: u32) {
+    store.delete(&AGENTS, &agent);
+    (0..=last_sequence_number).for_each(|number| store.delete(&LOGS, &(agent, number)));
 }
 
 pub(super) fn read_old_key(

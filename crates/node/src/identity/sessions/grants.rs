@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::wire::session::LoginPurpose;
 use zoweave_protocol::wire::{EarlyFrame, SessionFrame};
 use zoweave_protocol::{AgentId, HubId};
@@ -43,6 +44,14 @@ impl LoginQueue {
     pub fn add_idle_agent(&mut self, id: AgentId, is_resumable: bool) {
         let queue = if is_resumable { &mut self.idle_resumes } else { &mut self.idle_logins };
         queue.agents.push_back(id);
+    }
+
+    pub fn remove_agents(&mut self, ids: &HashSet<AgentId>) {
+        for agents in
+            [&mut self.rotating_agents, &mut self.idle_logins.agents, &mut self.idle_resumes.agents]
+        {
+            agents.retain(|id| !ids.contains(id));
+        }
     }
 
     fn get_idle_queue(&mut self, purpose: LoginPurpose) -> Option<&mut IdleQueue> {

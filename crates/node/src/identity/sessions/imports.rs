@@ -354,6 +354,14 @@ impl Sessions {
         })
     }
 
+    pub(super) fn delete_import(&mut self, io: &mut Io<Reply>, id: AgentId) {
+        if self.imports.contains_key(&id) {
+            self.take_imported_entry(io, id);
+            self.imports.swap_remove(&id);
+            io.store.delete(&IMPORTS, &id);
+        }
+    }
+
     /// Whether the agent was restored, and has recovered without an entry, since its last attach.
     pub(super) fn has_new_mail_fence(&self, controller: &Controller) -> bool {
         (self.imports.get(&controller.id())).is_some_and(|import| {

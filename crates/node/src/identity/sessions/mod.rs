@@ -86,7 +86,7 @@ impl Sessions {
         let mut sessions = Self { imports: imports::load_imports(context.io), ..Self::default() };
         let versions = versions::read_versions(&context.io.store);
         sessions.sessions.reserve_exact(keys.iter().len());
-        for controller in keys.iter() {
+        for controller in keys.iter_all() {
             sessions
                 .add_agent(controller, versions.get(&controller.id()).copied().unwrap_or_default());
         }
@@ -104,6 +104,32 @@ impl Sessions {
             Session { version, loaded_version: version, first_login_event, ..Session::default() };
         self.sessions.insert(controller.id(), session);
         self.schedule(controller.id());
+    }
+
+    pub fn can_remove_agents(&self) -> bool {
+        self.sweeps.is_empty() && !self.notice_checks.is_running()
+    }
+
+    /// None of the agents is attached.
+    pub fn remove_agents(
+        &mut self,
+        context: &mut Context,
+        links: &mut Links,
+        ids: &HashSet<AgentId>,
+    ) {
+        self.scheduled_agents.retain(|id| !ids.contains(id));
+        self.login_queues.values_mut().for_each(|queue| queue.remove_agents(ids));
+        for &id in ids {
+            self.delete_import(context.io, id);
+            if let Some(slot) = self.sessions.swap_remove(&id).and_then(|session| session.slot) {
+                links.remove_agent(id, slot);
+            }
+            self.prioritized_agents.swap_remove(&id);
+            self.unsent_reports.swap_remove(&id);
+            self.collected_entries.swap_remove(&id);
+            self.timers.cancel(&Timer::Login(id));
+            versions::delete_version(&mut context.io.store, id);
+        }
     }
 
     pub fn schedule(&mut self, id: AgentId) {

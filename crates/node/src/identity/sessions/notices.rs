@@ -36,6 +36,12 @@ pub(super) struct NoticeChecks {
     overdue_agents: Vec<AgentId>,
 }
 
+impl NoticeChecks {
+    pub fn is_running(&self) -> bool {
+        self.next_index.is_some()
+    }
+}
+
 impl Attachment {
     /// Checks that the group has witnessed the notice's tip, so that a home hub cannot fake that.
     /// Recipients judge its age by their own clocks.

@@ -137,3 +137,7 @@ impl Sessions {
 pub(super) fn read_versions(store: &Store) -> HashMap<AgentId, StateVersion> {
     store.scan(&VERSIONS, .., usize::MAX).into_iter().collect()
 }
+
+pub(super) fn delete_version(store: &mut Store, id: AgentId) {
+    store.delete(&VERSIONS, &id);
+}

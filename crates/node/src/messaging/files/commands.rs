@@ -262,6 +262,7 @@ fn list_files(services: &Services, query: &ListQuery) -> Result<Page<FileStatus>
         Some(key) => Bound::Excluded(key.ok_or_else(ApiError::invalid_after)?),
     };
     let entries = services.files.entries.range((start, Bound::Included(*range.end())));
+    let entries = entries.filter(|(key, _)| services.identity.get_agent(key.agent).is_some());
     let page = query.collect_page(entries, |(key, _)| {
         let FileKey { agent, sha256, size_bytes, origin } = **key;
         format!("{}/{sha256}/{size_bytes}/{origin}", get_agent_name(services, agent))
@@ -289,7 +290,7 @@ fn describe_file(services: &Services, key: FileKey, entry: &Entry) -> FileStatus
 }
 
 fn get_agent_name(services: &Services, agent: AgentId) -> Name {
-    services.get_agent_name(agent).expect("a node deletes no agent")
+    services.get_agent_name(agent).expect("the caller has just found the agent")
 }
 
 fn build_not_found(FileAddress { agent, sha256 }: &FileAddress) -> ApiError {

@@ -210,6 +210,8 @@ fn build_marker(
 }
 
 fn compute_digest(services: &Services, key: InboxKey, marker: Marker) -> [u8; 16] {
-    let agent = services.identity.get_agent(key.agent).expect("the agent has a session");
-    LoggedClaim::compute_fact_digest(agent.name(), &("inbox", key.sender, key.id, marker))
+    LoggedClaim::compute_fact_digest(
+        services.get_log_name(key.agent),
+        &("inbox", key.sender, key.id, marker),
+    )
 }

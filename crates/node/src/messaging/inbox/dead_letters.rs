@@ -187,15 +187,7 @@ pub(super) fn delete_dead_letters(
 ) -> BatchResults<DeliveryKey> {
     let delete_one = |delivery_key| {
         let (key, dead_letter) = find_dead_letter(services, &delivery_key)?;
-        remove_dead_letter(services.store_mut(), key, &dead_letter);
-        if !is_body_shared(services.store(), key.0, &dead_letter.message) {
-            backlog.task_results.release_body(services, key.0, dead_letter.message);
-        } else {
-            // The sender's later mail may wait at the hub for this space.
-            let (store, body_number) = (services.store_mut(), dead_letter.message.body_number);
-            superseded_copies.delete_by_body(store, key.0, body_number);
-            backlog.delete_stranded_body(store, key.0, body_number);
-        }
+        delete_with_body(backlog, superseded_copies, services, key, dead_letter);
         Ok(delivery_key)
     };
     keys.into_iter().map(delete_one).collect()
@@ -327,6 +319,36 @@ fn parse_page_key(text: &str) -> Option<DeadLetterKey> {
     let key =
         InboxKey { agent: agent.parse().ok()?, sender: sender.parse().ok()?, id: id.parse().ok()? };
     Some((key, send_id.parse().ok()?))
+}
+
+pub(super) fn delete_all_dead_letters(
+    backlog: &mut Backlog,
+    superseded_copies: &mut SupersededCopies,
+    services: &mut Services,
+    agent: AgentId,
+) {
+    let range = (InboxKey::first_of(agent), SendId::MIN)..=(InboxKey::last_of(agent), SendId::MAX);
+    for (key, dead_letter) in services.store().scan(&DEAD_LETTERS, range, usize::MAX) {
+        delete_with_body(backlog, superseded_copies, services, key, dead_letter);
+    }
+}
+
+fn delete_with_body(
+    backlog: &mut Backlog,
+    superseded_copies: &mut SupersededCopies,
+    services: &mut Services,
+    key: DeadLetterKey,
+    dead_letter: StoredDeadLetter,
+) {
+    remove_dead_letter(services.store_mut(), key, &dead_letter);
+    if !is_body_shared(services.store(), key.0, &dead_letter.message) {
+        backlog.task_results.release_body(services, key.0, dead_letter.message);
+    } else {
+        // The sender's later mail may wait at the hub for this space.
+        let (store, body_number) = (services.store_mut(), dead_letter.message.body_number);
+        superseded_copies.delete_by_body(store, key.0, body_number);
+        backlog.delete_stranded_body(store, key.0, body_number);
+    }
 }
 
 fn find_dead_letter(

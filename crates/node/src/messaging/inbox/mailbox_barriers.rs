@@ -34,6 +34,10 @@ impl AgentBarriers {
 }
 
 impl MailboxBarriers {
+    pub fn remove_agent(&mut self, agent: AgentId) {
+        self.0.swap_remove(&agent);
+    }
+
     pub fn reset_barriers(&mut self, agent: AgentId, now: Instant) {
         let answers = HashMap::default();
         self.0.insert(agent, AgentBarriers { attached_at: now, last_backlog_at: now, answers });

@@ -271,6 +271,20 @@ impl Inbox {
         }
     }
 
+    pub fn has_messages_for(&self, agent: AgentId) -> bool {
+        self.backlog.accounts.has_recipient(agent)
+    }
+
+    /// Also deletes the agent's dead letters, which no call could name any more.
+    pub fn remove_agent(&mut self, services: &mut Services, agent: AgentId) {
+        let Self { backlog, superseded_copies, dispatcher, .. } = self;
+        dead_letters::delete_all_dead_letters(backlog, superseded_copies, services, agent);
+        backlog.unreported_releases.discard_markers(agent);
+        dispatcher.remove_agent(agent);
+        self.receipt_resealing.remove_agent(agent);
+        unused_queues::delete_used_queues(services.store_mut(), agent);
+    }
+
     /// Collects the agent's whole entry for the session log.
     pub fn collect_claims(&mut self, agent: AgentId) {
         self.claim_collections.start_collection(agent);

@@ -36,6 +36,11 @@ struct Scan {
 }
 
 impl ReceiptResealing {
+    pub fn remove_agent(&mut self, agent: AgentId) {
+        self.unfinished_agents.swap_remove(&agent);
+        self.scans.swap_remove(&agent);
+    }
+
     pub fn handle_new_keys(&mut self, services: &Services, agent: AgentId) {
         let range = InboxKey::first_of(agent)..=InboxKey::last_of(agent);
         if services.identity.keys[agent].resealing != ResealingState::Complete

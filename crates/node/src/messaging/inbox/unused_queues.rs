@@ -114,6 +114,10 @@ pub(super) fn fail_requests_of_unused_queues(backlog: &mut Backlog, services: &m
 }
 
 /// Returns whether `queue` is [`A2A_QUEUE`], or `None` if it is not the unnamed queue either.
+pub(super) fn delete_used_queues(store: &mut Store, agent: AgentId) {
+    [false, true].into_iter().for_each(|is_a2a| store.delete(&USED_QUEUES, &(agent, is_a2a)));
+}
+
 fn classify_queue(queue: &Option<Name>) -> Option<bool> {
     queue.as_deref().is_none_or(|name| name == A2A_QUEUE).then_some(queue.is_some())
 }

@@ -77,3 +77,7 @@ pub(super) fn get_restore_time(services: &Services) -> Option<Timestamp> {
     }
     store.get(&RESTORED_AT, &()).map(|time| time.min(now))
 }
+
+pub(super) fn delete_bound(store: &mut Store, agent: AgentId) {
+    store.delete(&RECOVERED_BELOW, &agent);
+}

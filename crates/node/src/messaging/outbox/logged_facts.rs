@@ -92,6 +92,21 @@ impl Outbox {
 }
 
 impl FactReports {
+    pub fn remove_agent(&mut self, store: &mut Store, agent: AgentId) {
+        self.unconfirmed.swap_remove(&agent);
+        self.agents_with_unlogged_tasks.swap_remove(&agent);
+        store.delete(&UNLOGGED_TASKS, &agent);
+        store.delete(&CHANGED_EXPIRIES, &agent);
+        let first = (agent, Timestamp(0), MessageId::MIN);
+        let range = first..=(agent, Timestamp(u64::MAX), MessageId::MAX);
+        for (key, _) in store.scan(&LOGGED_FACTS, range.clone(), usize::MAX) {
+            store.delete(&LOGGED_FACTS, &key);
+        }
+        for (key, _) in store.scan(&UNCONFIRMED_FACTS, range, usize::MAX) {
+            store.delete(&UNCONFIRMED_FACTS, &key);
+        }
+    }
+
     /// Reports `failure` now if the agent is attached, and after each attach until it is confirmed.
     pub fn log_failure(
         &mut self,
@@ -365,6 +380,5 @@ fn get_imported_expiry(services: &Services, agent: AgentId, fact: &Fact) -> Opti
 }
 
 fn compute_digest(services: &Services, agent: AgentId, fact: &Fact) -> [u8; 16] {
-    let agent = services.identity.get_agent(agent).expect("the agent has a session");
-    LoggedClaim::compute_fact_digest(agent.name(), &("outbox", fact))
+    LoggedClaim::compute_fact_digest(services.get_log_name(agent), &("outbox", fact))
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::{AgentId, Timestamp};
-use zoweave_runtime::Table;
+use zoweave_runtime::{Store, Table};
 
 use crate::messaging::services::Services;
 use crate::table_ids;
@@ -40,6 +40,10 @@ pub fn try_charge_marker(
         services.store_mut().put(&MARKER_COUNTS, &agent, &row);
     }
     has_quota
+}
+
+pub fn delete_counts(store: &mut Store, agent: AgentId) {
+    store.delete(&MARKER_COUNTS, &agent);
 }
 
 pub fn round_up_expiry(expires_at: Timestamp) -> Timestamp {

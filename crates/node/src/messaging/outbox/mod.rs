@@ -243,6 +243,22 @@ impl Outbox {
         self.pacing.flush(services.context.io, self.is_stopping, is_awaited);
     }
 
+    pub fn has_messages_from(&self, agent: AgentId) -> bool {
+        let has_messages = |key| self.streams.get(key).is_some_and(|stream| stream.tail.is_some());
+        self.streams.list_from_agent(agent).iter().any(has_messages)
+    }
+
+    pub fn remove_agent(&mut self, store: &mut Store, agent: AgentId) {
+        self.first_private_positions.swap_remove(&agent);
+        self.unconfirmed_failures.swap_remove(&agent);
+        self.resealing.remove_agent(agent);
+        self.withdrawals.remove_agent(agent);
+        self.fact_reports.remove_agent(store, agent);
+        marker_quota::delete_counts(store, agent);
+        backup_bounds::delete_bound(store, agent);
+        store.delete(&tables::RECOVERIES, &agent);
+    }
+
     pub fn usage(&self) -> Usage {
         self.accounts.total
     }

@@ -41,12 +41,17 @@ struct Backlog {
     progressed_at: Instant,
 }
 
+impl Resealing {
+    pub fn remove_agent(&mut self, agent: AgentId) {
+        self.backlogs.swap_remove(&agent);
+        self.timers.cancel(&agent);
+    }
+}
+
 impl Outbox {
     /// An agent without pending messages at its rotation has no copy to replace.
     pub fn skip_empty_resealing(&self, services: &mut Services, agent: AgentId) {
-        let has_messages =
-            |key: &StreamKey| self.streams.get(key).is_some_and(|stream| stream.tail.is_some());
-        if !self.streams.list_from_agent(agent).iter().any(has_messages) {
+        if !self.has_messages_from(agent) {
             services.identity.keys[agent].resealing = ResealingState::Complete;
         }
     }

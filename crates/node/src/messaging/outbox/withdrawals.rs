@@ -42,6 +42,10 @@ impl Withdrawals {
         }
     }
 
+    pub fn remove_agent(&mut self, agent: AgentId) {
+        self.untransmitted.swap_remove(&agent);
+    }
+
     pub fn record_answer(&mut self, key: OutboxKey, is_accepted: bool) {
         if self.transmitted.contains_key(&key) {
             self.answers.insert(key, is_accepted);

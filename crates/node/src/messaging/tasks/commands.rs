@@ -1,5 +1,6 @@
 //! Applications' calls on tasks. Each change and its message to the peer commit together.
 
+use std::ops::{Bound, RangeBounds};
 use std::time::Duration;
 
 use zoweave_client::types::{
@@ -481,7 +482,18 @@ fn acknowledge_entries(
 
 fn list_tasks(services: &Services, query: &ListQuery) -> Result<Page<TaskInfo>, ApiError> {
     let range = services.parse_list_range(query, TaskId::MIN..=TaskId::MAX)?;
-    let rows = services.store().scan(&TASKS, range, query.limit);
-    let tasks = rows.into_iter().map(|(key, task)| task.describe_task(services.store(), key));
+    let (mut start, end) = (range.start_bound().cloned(), range.end_bound().cloned());
+    let rows = std::iter::from_fn(|| {
+        loop {
+            let (key, task) = services.store().scan(&TASKS, (start, end), 1).pop()?;
+            // A removed sub-agent's tasks stay until their expiry.
+            let is_listed = services.identity.get_agent(key.0).is_some();
+            start = Bound::Excluded(if is_listed { key } else { (key.0, TaskId::MAX) });
+            if is_listed {
+                return Some((key, task));
+            }
+        }
+    });
+    let tasks = rows.take(query.limit).map(|(key, task)| task.describe_task(services.store(), key));
     Ok(query.collect_page(tasks, |task| format!("{}/{}", task.agent, task.id)))
 }

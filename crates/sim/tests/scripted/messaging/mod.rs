@@ -31,6 +31,7 @@ mod reused_keys;
 mod reused_task_ids;
 mod send_identity;
 mod sender_checks;
+mod sub_agents;
 mod task_consumers;
 mod task_outcomes;
 mod tasks;

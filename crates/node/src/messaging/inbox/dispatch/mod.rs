@@ -56,6 +56,11 @@ impl Dispatcher {
         self.handle_confirmation(backlog, services, agent);
     }
 
+    pub fn remove_agent(&mut self, agent: AgentId) {
+        self.barriers.remove_agent(agent);
+        self.reported_claim_versions.swap_remove(&agent);
+    }
+
     /// Undoes the claims that no consumer has seen, so that they pass the checks again later.
     pub fn handle_detach(
         &mut self,
