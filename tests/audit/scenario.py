@@ -11,6 +11,7 @@ from random import Random
 
 import aiohttp
 
+from audit.experiments.delegation import revoke_and_restore
 from audit.experiments.overload import overload_recipient
 from audit.experiments.resend import measure_resend_delay
 from audit.faults import (
@@ -182,6 +183,7 @@ async def _run_general_scenario(federation: Federation, options: Options) -> Non
     """Inject data loss, then outages, then a fork, and then run the API probes."""
     async with asyncio.TaskGroup() as task_group:
         task_group.create_task(measure_resend_delay(federation.environment, Random(options.seed)))
+        task_group.create_task(revoke_and_restore(federation.environment, Random(options.seed)))
         load = Load(federation, task_group, options.seed, options.message_rate)
         await _run_phases(Context(federation, load, Random(options.seed)), options)
     await probe_api(federation)

@@ -121,6 +121,12 @@ def check_prompt_resends(observations: Observations) -> Iterator[Case]:
         yield is_prompt and resend["received_ids"] == [resend["id"]], [resend]
 
 
+def check_delegations(observations: Observations) -> Iterator[Case]:
+    """A message shows its delegators until a link ends, and fails from then on, across restores."""
+    for delegation in observations["delegation"]:
+        yield delegation["actual"] == delegation["expected"], [delegation]
+
+
 def check_outcome_finality(observations: Observations) -> Iterator[Case]:
     """`delivered` and `failed` do not change, also across a crash."""
     groups = group_records(observations["outcome"], lambda each: (each.store, each["number"]))

@@ -141,6 +141,7 @@ MUTATIONS: dict[Check, Mutation] = {
     delivery.check_prompt_resends: edit_record(
         lambda resend: replace(resend, ended_at=resend.started_at + 55_000)
     ),
+    delivery.check_delegations: set_fields(actual=[]),
     delivery.check_outcome_finality: set_fields(state="pending"),
     delivery.check_outcome_deadlines: set_fields(state="pending"),
     delivery.check_outbox_durability: fail_outcome("sender_restored"),
