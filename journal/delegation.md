@@ -52,3 +52,29 @@ shown it to hubs. So the node opens such an envelope on trial, before it pins an
 ## Cost without a chain
 
 Each new field shares the tag byte of an optional field beside it. Events, envelopes, cards and inbox rows without one keep the bytes of 0.3, and need no migration.
+
+## Sub-agents
+
+An ordinary agent costs a journal entry per change, stays in the access list and returns after every restore. None of that helps an agent that lives for minutes.
+
+| Design | Why not |
+|---|---|
+| Ordinary agents with a timer | Each retirement is a recorded change, so the journal in `secrets/` grows, and a restore regains every retired one. |
+| A key that the parent certifies, with no log | It has no mailbox, so replies would need the parent's address, and every key check would need a second form. |
+| **A log of two events, both signed at the creation** | Chosen. Hubs and peers see an ordinary agent. The retirement cannot fork, so it can stand in for any recovery. |
+
+The price is at the hubs, which keep each two-event log. Deleting those needs a rule that a group can apply alike after any restore, and is open.
+
+A sub-agent's name contains a digest of its root's name and one segment per level, so a token's scope is checked from the name alone. Its token is a MAC over the name and the expiry,
+under the digest of the token that created it. So the node stores no token, and revoking that one ends them all.
+
+## Measurements
+
+`clients/conformance/benchmark_delegation.py`, on 8 cores with loopback links and the profile `timing`, while other cores were busy:
+
+| Operation | Median |
+|---|---|
+| 1,000 sub-agents, until all are attached: HTTP; Python; the command line; a TypeScript process with its start | 180; 263; 230; 636 ms |
+| One sub-agent | 5.9 ms |
+| A revocation, until the delegate learns of a refusal | 18 ms |
+| A request and its reply with 0; 1; 4 links | 8.9; 6.3; 8.9 ms, all within the noise |

@@ -85,3 +85,13 @@ def test_first_example_of_the_api_page(alice_node: Node, tmp_path: Path) -> None
     environment = {"PATH": f"{BUILD_DIRECTORY}:{alice_node.environment['PATH']}"}
     output = subprocess.check_output(["bash", "-ec", script], cwd=tmp_path, env=environment)
     assert json.loads(output.splitlines()[-1])["items"][0]["state"] == "delivered"
+
+
+def test_supplier_sees_the_company_of_each_sub_agent(alice_node: Node, bob_node: Node) -> None:
+    program = (sys.executable, EXAMPLES / "organization.py")
+    with run_example(bob_node, *program) as supplier:
+        address = supplier.readline().strip()
+        with run_example(alice_node, *program, address) as output:
+            first_line, *quotes, last_line = output.read().splitlines()
+    assert [first_line.split()[-1] in quote for quote in quotes] == [True] * 3
+    assert last_line == "After the revocation: invalid_delegation"

@@ -2,6 +2,13 @@
 
 import { Agent, type AgentJson } from "./agent.js";
 import { Consumer } from "./consumer.js";
+import {
+  decodeDelegation,
+  type Delegation,
+  type DelegationJson,
+  SubAgent,
+  type SubAgentJson,
+} from "./delegation.js";
 import { ApiError } from "./errors.js";
 import { type EventFilter, type NodeEvent, openEventStream } from "./events.js";
 import { LeaseKeeper } from "./lease.js";
@@ -42,7 +49,7 @@ export class Client {
   async openAgent(name: string): Promise<Agent> {
     let info: AgentJson;
     try {
-      info = await this.callApi("GET", `/v1/agents/${encodeURIComponent(name)}`);
+      info = await this.callApi("GET", formatAgentPath(name));
     } catch (error) {
       const code = error instanceof ApiError && error.code;
       // A node that is still discovering its agents makes the creation wait.
@@ -53,6 +60,50 @@ export class Client {
       this.#agents.get(info.name) ?? new Agent(this.#getSender(info.name), this.#leases, info);
     this.#agents.set(agent.name, agent);
     return agent;
+  }
+
+  /** Creates agents that act for the agent named `parent`, and retire after `ttlMs`, by default an hour. */
+  async createSubAgents(
+    parent: string,
+    { count, ttlMs }: { count?: number; ttlMs?: number } = {},
+  ): Promise<SubAgent[]> {
+    const path = `${formatAgentPath(parent)}/sub-agents`;
+    const request = { count, ttl_ms: ttlMs };
+    const { items } = await this.callApi<{ items: SubAgentJson[] }>("POST", path, request);
+    const removeAgent = (name: string) => {
+      this.#agents.delete(name);
+      this.#senders.delete(name);
+    };
+    return items.map((info) => {
+      const subAgent = new SubAgent(this.#getSender(info.name), this.#leases, info, removeAgent);
+      this.#agents.set(subAgent.name, subAgent);
+      return subAgent;
+    });
+  }
+
+  /**
+   * Signs that `delegate` acts for `agent`, by default for 30 days. A delegate on another node needs
+   * `setChain` with the result's chain.
+   */
+  issueDelegation(
+    agent: string,
+    delegate: string,
+    { ttlMs }: { ttlMs?: number } = {},
+  ): Promise<Delegation> {
+    const path = `${formatAgentPath(agent)}/delegations`;
+    const request = { delegate, ttl_ms: ttlMs };
+    return this.callApi<DelegationJson>("POST", path, request).then(decodeDelegation);
+  }
+
+  /** Ends the delegations from `agent` to `delegate`. Throws `ApiError` unless its hubs confirm that. */
+  async revokeDelegation(agent: string, delegate: string): Promise<void> {
+    await this.callApi("POST", `${formatAgentPath(agent)}/revocations`, { delegate });
+  }
+
+  /** Has `agent` present a chain that another node has issued, or none. */
+  setChain(agent: string, chain: string | null): Promise<Delegation> {
+    const path = `${formatAgentPath(agent)}/chain`;
+    return this.callApi<DelegationJson>("PUT", path, { chain }).then(decodeDelegation);
   }
 
   /** As `Agent.serve`, for any number of agents through one poll. The recipient is `message.agent`. */
@@ -86,6 +137,7 @@ export class Client {
   /** Closes all servers, and waits until all sends and acknowledgements are durable. */
   async close(): Promise<void> {
     const agents = [...this.#agents.values()];
+    for (const agent of agents) if (agent instanceof SubAgent) agent.cancelRelease();
     // Servers close first, since a handler may send as any agent.
     const results = await Promise.allSettled([
       ...agents.flatMap((agent) => agent.closeServers()),
@@ -105,6 +157,10 @@ export class Client {
     this.#senders.set(agent, sender);
     return sender;
   }
+}
+
+function formatAgentPath(name: string): string {
+  return `/v1/agents/${encodeURIComponent(name)}`;
 }
 
 function getSetting(options: ClientOptions, name: keyof ClientOptions): string {

@@ -2,6 +2,7 @@
 
 export type { Agent } from "./agent.js";
 export { Client, type ClientOptions, type ClientServeOptions } from "./client.js";
+export type { Delegation, SubAgent } from "./delegation.js";
 export {
   ApiError,
   ClosedError,

@@ -7,7 +7,7 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { DeliveryError } from "./errors.js";
+import { ClosedError, DeliveryError } from "./errors.js";
 import { openEventStream } from "./events.js";
 import { MAX_BATCH_ITEMS, type Transport } from "./transport.js";
 import type { OutcomeJson } from "./types.js";
@@ -38,6 +38,7 @@ export class Tracker {
   #isStreamOpen = false;
   #isQuerying = false;
   #wasUsed = false;
+  #stopTracking?: () => void;
 
   constructor(
     private readonly transport: Transport,
@@ -78,6 +79,12 @@ export class Tracker {
     return this.#waitForEnd(buildSubject(id, this.getSendId(id)));
   }
 
+  /** Fails the waiting calls, and ends the event stream. */
+  close(): void {
+    this.#stopTracking?.();
+    this.#failWaiters(new ClosedError());
+  }
+
   #trackSubjects(): void {
     const stop = new AbortController();
     const stopTracking = () => {
@@ -85,6 +92,7 @@ export class Tracker {
       stop.abort();
       this.#isStarted = this.#isStreamOpen = false;
     };
+    this.#stopTracking = stopTracking;
     const timer = setInterval(() => {
       if (!this.#wasUsed && this.#waiters.size === 0) stopTracking();
       this.#wasUsed = false;

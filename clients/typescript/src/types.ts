@@ -116,6 +116,8 @@ export interface Message {
   checkpoint?: unknown;
   sender: string;
   senderAddress: string;
+  /** The verified agents for which the sender acts, from its direct delegator to the root. */
+  delegators: string[];
   id: string;
   /** Distinguishes the messages that share `id` because an idempotency key was used again. */
   sendId: string;
@@ -194,6 +196,7 @@ export interface MessageJson {
   id: string;
   send_id: string;
   payload: PayloadJson;
+  delegators?: string[];
   sender_hub: string;
   sender_tip: TipJson;
   notice: { tip: TipJson; home_hub: string; issued_at: number; encoded: string };
@@ -305,6 +308,7 @@ function decodeMessageFields(fields: MessageJson): Omit<Message, "saveTo"> {
     agent: fields.agent,
     sender: fields.sender,
     senderAddress: `${fields.sender}@${fields.sender_hub}`,
+    delegators: fields.delegators ?? [],
     id: fields.id,
     sendId: fields.send_id,
     payload: decodePayload(payload),

@@ -1,8 +1,9 @@
 """Client of a Zoweave node: sealed, exactly-once messages and tasks between agents."""
 
 from ._agent import AsyncAgent
-from ._blocking import Agent, Client, Server, Task
+from ._blocking import Agent, Client, Server, SubAgent, Task
 from ._client import AsyncClient
+from ._delegation import AsyncSubAgent, Delegation
 from ._errors import (
     ApiError,
     ClosedError,
@@ -38,10 +39,12 @@ __all__ = [
     "AsyncAgent",
     "AsyncClient",
     "AsyncServer",
+    "AsyncSubAgent",
     "AsyncTask",
     "Client",
     "ClosedError",
     "DeadLetter",
+    "Delegation",
     "DeliveryError",
     "Event",
     "EventStream",
@@ -55,6 +58,7 @@ __all__ = [
     "SendOptions",
     "ServeOptions",
     "Server",
+    "SubAgent",
     "Task",
     "TaskContext",
     "TaskError",

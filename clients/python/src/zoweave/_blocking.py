@@ -14,6 +14,7 @@ from typing import Any, Self, Unpack
 
 from ._agent import AsyncAgent
 from ._client import AsyncClient
+from ._delegation import AsyncSubAgent, Delegation
 from ._errors import ClosedError
 from ._events import Event
 from ._files import save_payload
@@ -186,6 +187,24 @@ class Agent:
         return _start_server(self._thread, self._agent.serve, on_message, on_task, options)
 
 
+class SubAgent(Agent):
+    """It retires at expires_at, or after close. Its client then holds nothing of it."""
+
+    def __init__(self, thread: LoopThread, agent: AsyncSubAgent) -> None:
+        super().__init__(thread, agent)
+        self.token, self.expires_at = agent.token, agent.expires_at
+        self._sub_agent = agent
+
+    def close(self) -> None:
+        self._thread.run_coroutine(self._sub_agent.close())
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
 class Client:
     """Close it so that its last acknowledgements are sent."""
 
@@ -202,6 +221,23 @@ class Client:
 
     def open_agent(self, name: str) -> Agent:
         return Agent(self._thread, self._thread.run_coroutine(self._client.open_agent(name)))
+
+    def create_sub_agents(
+        self, parent: str, count: int = 1, *, ttl: float = 3600
+    ) -> list[SubAgent]:
+        call = self._client.create_sub_agents(parent, count, ttl=ttl)
+        return [SubAgent(self._thread, agent) for agent in self._thread.run_coroutine(call)]
+
+    def issue_delegation(
+        self, agent: str, delegate: str, *, ttl: float | None = None
+    ) -> Delegation:
+        return self._thread.run_coroutine(self._client.issue_delegation(agent, delegate, ttl=ttl))
+
+    def revoke_delegation(self, agent: str, delegate: str) -> None:
+        self._thread.run_coroutine(self._client.revoke_delegation(agent, delegate))
+
+    def set_chain(self, agent: str, chain: str | None) -> Delegation:
+        return self._thread.run_coroutine(self._client.set_chain(agent, chain))
 
     def serve(
         self,

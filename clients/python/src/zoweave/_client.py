@@ -10,6 +10,7 @@ from urllib.parse import quote
 
 from ._agent import AsyncAgent
 from ._consumer import Consumer
+from ._delegation import AsyncSubAgent, Delegation
 from ._errors import ApiError
 from ._events import EventStream
 from ._files import save_payload
@@ -18,7 +19,7 @@ from ._sender import Sender
 from ._server import AsyncServer, MessageHandler, TaskHandler, close_servers
 from ._transcripts import TranscriptReader
 from ._transport import Transport
-from ._types import JsonObject, PayloadSaver, ServeOptions
+from ._types import JsonObject, PayloadSaver, ServeOptions, to_milliseconds
 
 _DEFAULT_SERVE_OPTIONS: ServeOptions = {"concurrency": 64, "concurrency_per_agent": 1}
 
@@ -44,7 +45,7 @@ class AsyncClient:
     async def open_agent(self, name: str) -> AsyncAgent:
         """Returns the agent with this name, and creates it if the node has none."""
         try:
-            info = await self.call_api("GET", f"/v1/agents/{quote(name, safe='')}")
+            info = await self.call_api("GET", _format_agent_path(name))
         except ApiError as error:
             # A node that is still discovering its agents makes the creation wait.
             if error.code not in ("not_found", "unavailable"):
@@ -52,6 +53,40 @@ class AsyncClient:
             info = await self.call_api("POST", "/v1/agents", {"name": name})
         agent = AsyncAgent(self._get_sender(info["name"]), self._leases, info)
         return self._agents.setdefault(agent.name, agent)
+
+    async def create_sub_agents(
+        self, parent: str, count: int = 1, *, ttl: float = 3600
+    ) -> list[AsyncSubAgent]:
+        """Creates agents that act for the agent named parent, and retire after ttl seconds."""
+        request = {"count": count, "ttl_ms": to_milliseconds(ttl)}
+        path = f"{_format_agent_path(parent)}/sub-agents"
+        sub_agents = [
+            AsyncSubAgent(self._get_sender(info["name"]), self._leases, info, self._remove_agent)
+            for info in (await self.call_api("POST", path, request))["items"]
+        ]
+        self._agents.update((sub_agent.name, sub_agent) for sub_agent in sub_agents)
+        return sub_agents
+
+    async def issue_delegation(
+        self, agent: str, delegate: str, *, ttl: float | None = None
+    ) -> Delegation:
+        """Signs that delegate acts for agent, by default for 30 days.
+
+        A delegate on another node needs set_chain with the result's chain.
+        """
+        request = {"delegate": delegate, "ttl_ms": to_milliseconds(ttl)}
+        path = f"{_format_agent_path(agent)}/delegations"
+        return Delegation.from_json(await self.call_api("POST", path, request))
+
+    async def revoke_delegation(self, agent: str, delegate: str) -> None:
+        """Ends agent's delegations to delegate. Raises ApiError unless its hubs confirm that."""
+        path = f"{_format_agent_path(agent)}/revocations"
+        await self.call_api("POST", path, {"delegate": delegate})
+
+    async def set_chain(self, agent: str, chain: str | None) -> Delegation:
+        """Has agent present a chain that another node has issued, or none."""
+        path = f"{_format_agent_path(agent)}/chain"
+        return Delegation.from_json(await self.call_api("PUT", path, {"chain": chain}))
 
     def serve(
         self,
@@ -94,6 +129,8 @@ class AsyncClient:
             stack.push_async_callback(self._close_trackers)
             for agent in self._agents.values():
                 stack.push_async_callback(agent._replies.close)
+                if isinstance(agent, AsyncSubAgent):
+                    agent._timer.cancel()
             stack.push_async_callback(self._transcripts.close)
             stack.push_async_callback(self._flush_senders)
             # Servers close first, since a handler may send as any agent.
@@ -104,6 +141,10 @@ class AsyncClient:
         if agent not in self._senders:
             self._senders[agent] = Sender(self._transport, self._transcripts, agent)
         return self._senders[agent]
+
+    def _remove_agent(self, name: str) -> None:
+        self._agents.pop(name, None)
+        self._senders.pop(name, None)
 
     async def _close_trackers(self) -> None:
         await asyncio.gather(*(sender.tracker.close() for sender in self._senders.values()))
@@ -116,6 +157,10 @@ class AsyncClient:
 
     async def __aexit__(self, error_type: object, *_: object) -> None:
         await self.close(cancel_handlers=error_type is not None)
+
+
+def _format_agent_path(name: str) -> str:
+    return f"/v1/agents/{quote(name, safe='')}"
 
 
 def _get_setting(name: str, argument: str | None) -> str:

@@ -168,12 +168,15 @@ class Message:
     """For an update that a task's handle yields, its index in the task's transcript."""
     checkpoint: Any = None
     """For a task's request, the checkpoint with which a handler has last suspended it."""
+    delegators: list[str] = field(default_factory=list)
+    """The verified agents for which the sender acts, from its direct delegator to the root."""
     _saver: PayloadSaver | None = field(default=None, repr=False, compare=False)
 
     @classmethod
     def from_json(cls, fields: JsonObject, saver: PayloadSaver | None = None) -> Self:
         return cls(
             _saver=saver,
+            delegators=fields.get("delegators", []),
             agent=fields["agent"],
             sender=fields["sender"],
             sender_address=f"{fields['sender']}@{fields['sender_hub']}",
