@@ -150,6 +150,7 @@ impl Services<'_, '_> {
             && !controller.is_permanently_inactive()
             && !matches!(controller.phase(), Phase::Conflict)
             && !is_uncreated
+            && !keys.is_sub_agent(id)
             && controller.pending_change() != Some(Change::Retire)
             && !keys.secrets.has_recorded_retirement(id)
     }

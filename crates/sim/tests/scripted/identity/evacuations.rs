@@ -66,6 +66,18 @@ fn assert_first_contact_works(simulation: &mut Simulation, agent: &Agent) {
 }
 
 #[test]
+fn sub_agent_stays_behind_and_its_parent_creates_others_at_the_new_hub() {
+    let (mut simulation, alice, bob) = start_with_fallback();
+    simulation.create_sub_agent(&alice, "earlier", 2 * NOTICE_TTL);
+    simulation.stop_host(HUB, StopKind::PowerLoss);
+    simulation.run_for(NOTICE_TTL);
+    let later = simulation.create_sub_agent(&alice, "later", NOTICE_TTL);
+    assert_attached_at(&mut simulation, &later, "hub3");
+    assert_messages_flow(&mut simulation, &later, &bob);
+    assert_eq!(list_node_alerts(&simulation), [AlertKind::Evacuation]);
+}
+
+#[test]
 fn agents_outlive_their_hub_which_later_returns_from_a_backup() {
     let (mut simulation, alice, bob) = start_agents(create_simulation(14));
     let (task, backup) = (open_task(&mut simulation, &bob, &alice), simulation.take_backup(HUB));
