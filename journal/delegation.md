@@ -78,3 +78,6 @@ under the digest of the token that created it. So the node stores no token, and 
 | One sub-agent | 5.9 ms |
 | A revocation, until the delegate learns of a refusal | 18 ms |
 | A request and its reply with 0; 1; 4 links | 8.9; 6.3; 8.9 ms, all within the noise |
+
+A stream of 50 sub-agents a second ran for 15 minutes, each with a lifetime of 10 s and one message. From the 20,000th to the 45,000th, their node kept 55 to 62 MiB of memory and 16 to 22 MiB
+of disk, and the Python client about 750 handles. The recipient's disk grew by 1.4 KiB for each, since it keeps their pins for 12 hours. Only the simulator has run that long.
