@@ -498,7 +498,8 @@ impl SessionLog {
         if !mutation::is_removed(Rule::HorizonCoversDroppedClaims) {
             head.horizon = head.horizon.max(entry.horizon);
         }
-        head.next_row_number = 0;
+        // Later rows must not replace these, even if they have the same expiry.
+        head.next_row_number = u64::MAX / 2;
         self.write_claims(io, agent, head, &entry.claims);
         io.budget.charge(LOG_JOB, Cost::of_bytes(size_of_val(entry.claims.as_slice())));
         head.next_row_number = COMPACTION_INTERVAL;
