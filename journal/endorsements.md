@@ -19,6 +19,8 @@ A restored sender's waiting mail became [unverified dead letters](superseded-mai
 - **"Only the key that this recovery replaced" was too narrow.** A routine rotation before the restore, or a second restore, lost the mail. The records' key is in no backup, so
   a thief of one cannot write a record. Only an emergency rotation or a clone ends the endorsing.
 - **One answer does not show that a body is gone.** A large body takes the background lane, and its endorsement overtakes it. So the sender probes the hubs first.
+- **Nor does a probe.** While the hub with the mailbox is down, its backup answers that the message is missing. Three of 250 seeds failed a message for that, or ran it after a later one.
+  So a stream first waits for 60 s. Waiting until the expiry would block its new mail for a day after a real loss.
 - **An endorsement needs its own kind.** A hub keeps one copy of a message, and would have replaced the body.
 - **Deletions cannot have their own reports.** Each report advances the state version, which made a backup stale after its mail had finished, and so caused recoveries.
 - **A new message must wait for the adoption.** Otherwise it precedes the lost ones in its stream.

@@ -3,13 +3,15 @@
 //! Each becomes a pending message without a body. Its copies are **endorsements**: they name the body by its
 //! hash, and the recipient takes it from the copy under the superseded key.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use zoweave_client::types::{EventData, MessageKey, Outcome};
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::content::{BodyHash, MessageBody};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::send_records::{RecordPage, SealedPage, SendRecord};
-use zoweave_protocol::{AgentId, Failure, FailureReason, RotationReason, Timestamp};
+use zoweave_protocol::{AgentId, Failure, FailureReason, Instant, RotationReason, Timestamp};
 use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::{Store, Table};
 
@@ -23,6 +25,8 @@ use crate::messaging::services::Services;
 use crate::table_ids;
 
 const ADOPTION: Job = Job("outbox adoption");
+/// How long a stream waits for a missing body, which a hub that is down may hold.
+const MISSING_BODY_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// By [`PendingMessage::position`].
 const LOST_BODIES: Table<u64, LostBody> = Table::new(table_ids::OUTBOX_LOST_BODIES);
@@ -35,6 +39,8 @@ pub(super) struct Endorsements {
     lost_bodies: HashMap<u64, LostBody>,
     /// The agents that have imported pages, each with the lowest number that its next one can have.
     adopting_agents: HashMap<AgentId, u64>,
+    /// When each stream's wait for missing bodies ends. One wait covers all its messages.
+    search_deadlines: HashMap<StreamKey, Instant>,
     /// The results of [`Self::may_endorse`], by agent and by the sequence numbers of the record and the tip.
     checked_records: HashMap<(AgentId, u32, u32), bool>,
 }
@@ -53,6 +59,8 @@ struct LostBody {
 enum BodySearch {
     #[default]
     NotStarted,
+    /// The recipient lacked it before [`MISSING_BODY_TIMEOUT`] had passed.
+    Waiting,
     MissingAtRecipient,
     /// A later probe has found no copy at the hubs either.
     MissingAtHubs,
@@ -85,8 +93,10 @@ impl Endorsements {
     }
 
     pub fn record_missing_copy(&mut self, message: &PendingMessage) {
-        if self.is_body_missing(message) {
-            self.lost_bodies[&message.position].search = BodySearch::MissingAtHubs;
+        if let Some(body) = self.lost_bodies.get_mut(&message.position)
+            && body.search == BodySearch::MissingAtRecipient
+        {
+            body.search = BodySearch::MissingAtHubs;
         }
     }
 
@@ -94,7 +104,8 @@ impl Endorsements {
         if self.lost_bodies.swap_remove(&message.position).is_some() {
             store.delete(&LOST_BODIES, &message.position);
             if self.lost_bodies.is_empty() {
-                (self.lost_bodies, self.checked_records) = Default::default();
+                (self.lost_bodies, self.search_deadlines, self.checked_records) =
+                    Default::default();
             }
         }
     }
@@ -142,6 +153,7 @@ impl Outbox {
     pub fn begin_adoption(&mut self, services: &Services, agent: AgentId) {
         if services.identity.has_imported_page(services.store(), agent) {
             self.endorsements.adopting_agents.insert(agent, 0);
+            self.endorsements.search_deadlines.retain(|key, _| key.agent != agent);
         }
     }
 
@@ -313,6 +325,20 @@ impl Outbox {
         let stream_key = message.build_stream_key(key.0);
         // Otherwise a repeated call has supplied the body, and has caused a copy.
         let Some(body) = self.endorsements.lost_bodies.get_mut(&message.position) else { return };
+        let now = services.now().monotonic;
+        let deadlines = &mut self.endorsements.search_deadlines;
+        if now < *deadlines.entry(stream_key.clone()).or_insert(now + MISSING_BODY_TIMEOUT)
+            && !mutation::is_removed(Rule::MissingBodyIsProbed)
+        {
+            body.search = BodySearch::Waiting;
+            if let Some(stream) = self.streams.get_mut(&stream_key)
+                && stream.has_passed(message)
+            {
+                stream.resend_message(key.1);
+                self.delay_stream(services, stream_key);
+            }
+            return;
+        }
         if body.search == BodySearch::MissingAtHubs
             || mutation::is_removed(Rule::MissingBodyIsProbed)
         {

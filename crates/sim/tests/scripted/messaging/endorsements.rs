@@ -273,7 +273,7 @@ fn messages_whose_bodies_are_gone_fail_and_a_retry_sends_them_again() {
 
     simulation.restore_host(ALICE_NODE, &backups[0]);
     let later = simulation.send_message(&alice, &bob, "later");
-    simulation.run_for(Duration::from_secs(10));
+    simulation.run_for(Duration::from_secs(80));
 
     assert!(simulation.get_result(later).is_some());
     let is_failure = |event: &&EventData| matches!(event, EventData::Outcome(Outcome { failure: Some(failure), .. }) if failure.reason == FailureReason::SenderRestored);
@@ -284,6 +284,21 @@ fn messages_whose_bodies_are_gone_fail_and_a_retry_sends_them_again() {
     simulation.repeat_request(lost[7]);
     simulation.run_for(SETTLE_TIME);
     assert_eq!(list_handled_payloads(&simulation, 1), ["later", "7"]);
+}
+
+#[test]
+fn lost_messages_wait_for_the_hub_that_holds_their_bodies() {
+    let (mut simulation, alice, bob, _, backup) = start_waiting(Holder::Mailbox);
+    simulation.stop_host(Host::Hub(1), StopKind::Kill);
+    restore_node(&mut simulation, &alice, &backup);
+    simulation.send_message(&alice, &bob, "later");
+    simulation.start_host(BOB_NODE);
+    simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+    simulation.run_for(Duration::from_secs(45));
+
+    resume_consumer(&mut simulation);
+
+    assert_eq!(list_handled_payloads(&simulation, 1), ["0", "1", "2", "later"]);
 }
 
 #[test]
@@ -298,6 +313,7 @@ fn repeated_call_supplies_a_body_that_is_gone() {
     simulation.repeat_request(messages[1]);
     simulation.run_for(SETTLE_TIME);
     resume_consumer(&mut simulation);
+    simulation.run_for(Duration::from_secs(60));
 
     assert_eq!(list_handled_payloads(&simulation, 1), ["1"]);
 }
