@@ -12,10 +12,10 @@ use super::archives::extract_files;
 const UNCOVERED_MIGRATIONS: &[&str] = &[
     "add_recovery_flags_to_restored_logs",
     "delete_removed_session_entries",
-    // No test is known to build the old rows of these.
-    "count_indirect_copies",
     "imported_positions",
     "watermark_horizons",
+    // No test is known to build the old rows of these.
+    "count_indirect_copies",
 ];
 
 /// Migrates the store in memory, and returns the names of the migrations that have changed a row.

@@ -388,3 +388,30 @@ impl Sessions {
 fn compute_lifetime_end(io: &Io<Reply>) -> Timestamp {
     io.clock.run_time() + MAX_NOTICE_TTL + MAX_MESSAGE_TTL
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn import_of_format_3_keeps_its_horizon_and_claims() {
+        let (store, id) = (&mut Store::in_memory(), AgentId::MIN);
+        store.put(&OLD_IMPORTS, &id, &(3, 2, None, Timestamp(7), Some(Timestamp(8)), true));
+        store.put(&OLD_IMPORTED_CLAIMS, &(id, [1; 16]), &(Timestamp(9), true));
+
+        ADD_WATERMARK_HORIZONS.run_to_completion(store);
+        ADD_IMPORTED_POSITIONS.run_to_completion(store);
+
+        let import = store.get(&IMPORTS, &id).unwrap();
+        assert_eq!((import.fence, import.mail_fence, import.has_raised_alert), (3, 2, true));
+        assert_eq!(
+            (import.horizon, import.claims_deadline, import.watermark_horizon),
+            (Timestamp(7), Some(Timestamp(8)), Timestamp(0))
+        );
+        let claim = store.get(&IMPORTED_CLAIMS, &(id, [1; 16])).unwrap();
+        assert_eq!(
+            (claim.expires_at, claim.is_delivered, claim.position),
+            (Timestamp(9), true, None)
+        );
+    }
+}
