@@ -21,6 +21,7 @@ A restored sender's waiting mail became [unverified dead letters](superseded-mai
 - **One answer does not show that a body is gone.** A large body takes the background lane, and its endorsement overtakes it. So the sender probes the hubs first.
 - **Nor does a probe.** While the hub with the mailbox is down, its backup answers that the message is missing. Three of 250 seeds failed a message for that, or ran it after a later one.
   So a stream first waits for 60 s. Waiting until the expiry would block its new mail for a day after a real loss.
+- **A page needs an urgent report.** The primary had not copied a page 230 ms after it arrived, and was then restored with the node.
 - **An endorsement needs its own kind.** A hub keeps one copy of a message, and would have replaced the body.
 - **Deletions cannot have their own reports.** Each report advances the state version, which made a backup stale after its mail had finished, and so caused recoveries.
 - **A new message must wait for the adoption.** Otherwise it precedes the lost ones in its stream.

@@ -51,7 +51,8 @@ The last three rows came later, and failed none of those seeds or of the first 4
 `NoSilentLoss` has two exemptions. `LostMailOfForkedSender` needs a fork after the copy's key. `LostMailAtFaultyHub` applies to a copy that
 never reached its recipient, if any hub was restored, the federation changed, or the copy was corrupted. The check omits tasks' messages and those that have expired by the run's end.
 
-The check of waiting mail exempts a message whose record an emergency rotation or a clone followed (`RevokedSendRecord`). A watermark no longer makes an entry incomplete, so it explains a failure
+The check of waiting mail exempts a message whose record an emergency rotation or a clone followed (`RevokedSendRecord`). Such a message needs no dead letter if its recipient had it
+before that rotation (`RevokedEndorsement`). A watermark no longer makes an entry incomplete, so it explains a failure
 only if the sender has recovered too (`RepetitionBelowWatermark`).
 
 No task may change over 2 s after its deadline, and none may be open beyond it at a run's end.

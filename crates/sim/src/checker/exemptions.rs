@@ -82,6 +82,8 @@ pub enum Exemption {
     RuleLostByUnnoticedRollback,
     /// An emergency rotation or a clone followed the send record of a message that had waited.
     RevokedSendRecord,
+    /// An emergency rotation followed an endorsement that the recipient had, so only its sender reports the failure.
+    RevokedEndorsement,
     /// The history lacks the faults of links and disks that explain a health alert.
     UncheckedHealthAlert,
 }

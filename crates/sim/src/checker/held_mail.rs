@@ -9,7 +9,7 @@ use super::delegations::may_have_ended_chain;
 use super::message_model::Message;
 use super::{Check, Exemption, Model, ensure};
 use crate::application::files::normalize_payload;
-use crate::history::Record;
+use crate::history::{OperatorAction, Record};
 use crate::{Agent, Host, MessageIndex, Observation, Simulation};
 
 pub(super) struct DeadLetterCheck;
@@ -95,6 +95,7 @@ impl Simulation {
             model.messages.get_message(index);
         let (mut node_copy, mut hub_copy, mut has_hub_fault) = (None, None, false);
         let mut taken_copies = Vec::new();
+        let (mut has_waited, mut may_have_revoked_endorsement) = (false, false);
         let node = Host::Node(model.list_nodes(recipient)[0]);
         let is_copy =
             |header: &EnvelopeHeader| (header.sender, header.message_id) == (sender.id, id);
@@ -129,6 +130,14 @@ impl Simulation {
                     node_copy = (host == node).then_some(header).or(node_copy);
                     taken_copies.push(header);
                 }
+                Observation::MessageWaited { message } => has_waited |= message == index,
+                Observation::OperatorActed {
+                    node: acting_node,
+                    action: OperatorAction::PossibleRecovery,
+                    ..
+                } if acting_node == sender.node => {
+                    may_have_revoked_endorsement |= has_waited && node_copy.is_some()
+                }
                 Observation::Restored { host, .. } if host == node => node_copy = None,
                 Observation::Restored { host: Host::Hub(_), .. }
                 | Observation::FederationPublished { .. } => has_hub_fault = true,
@@ -154,6 +163,7 @@ impl Simulation {
             || header.expires_at <= self.wall_time() + model.compute_clock_error(message)
             || model
                 .apply_exemption(Exemption::LostMailOfForkedSender, model.may_be_forked(sender.id))
+            || model.apply_exemption(Exemption::RevokedEndorsement, may_have_revoked_endorsement)
             || model.apply_exemption(
                 Exemption::LostMailAtFaultyHub,
                 node_copy.is_none() && has_hub_fault,

@@ -2,6 +2,7 @@
 
 use zoweave_protocol::AgentId;
 use zoweave_protocol::send_records::SealedPage;
+use zoweave_protocol::wire::session::Confirmation;
 use zoweave_runtime::{Store, Table};
 
 use crate::identity::Identity;
@@ -16,6 +17,8 @@ const MAX_UNREPORTED_DELETION_COUNT: usize = 64;
 impl Identity {
     /// Adds `page` to the entry of an attached agent. A detach can lose it.
     pub fn report_page(&mut self, context: &mut Context, id: AgentId, page: SealedPage) {
+        // Otherwise the primary may delay the report's copies, and its restore would erase the page.
+        self.sessions.confirmation = Confirmation::Immediate;
         self.sessions.advance_version(context, id);
         self.sessions.unsent_reports[&id].entry.send_records.pages.push(page);
     }
