@@ -108,6 +108,8 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [backpressure](backpressure.md) | Slowing senders to their recipient's rate |
 | [flow-control](flow-control.md) | Credit per stream, and probes without payloads |
 | [overload](overload.md) | Congestion windows, delayed replies and a cheaper backlog |
+| [starved-machines](starved-machines.md) | Hubs that pause or wait for a core, their handovers, and races through tunnels |
+| [lone-message-cost](lone-message-cost.md) | Each step, frame and sync of one message, and the spare follower |
 | [peak-load](peak-load.md) | Every run of the peak load scenarios, and where the time goes |
 | [sender-expiry](sender-expiry.md) | Many expiries at once, and wrong clocks at the sender |
 | [inbox-order-and-clocks](inbox-order-and-clocks.md) | Reordered messages, and wrong clocks at the recipient |
