@@ -99,7 +99,7 @@ impl RuleArguments {
         let rule = client
             .set_access_rule(&AccessRule { agent: self.agent, sender: self.sender, access })
             .await?;
-        let is_confirmed = confirm_access_change(client).await;
+        let is_confirmed = confirm_access_change(client, "the rule").await;
         output.print(&RuleChange { rule: &rule, is_confirmed }, format_rules([&rule]))
     }
 }
@@ -111,8 +111,9 @@ struct RuleChange<'a> {
     is_confirmed: bool,
 }
 
-/// Returns whether the node's hubs store all changes of its rules and tokens, and otherwise warns.
-pub(super) async fn confirm_access_change(client: &Client) -> bool {
+/// Returns whether the node's hubs store all changes of its rules and tokens, and otherwise warns
+/// about `change`.
+pub(super) async fn confirm_access_change(client: &Client, change: &str) -> bool {
     let cause =
         match tokio::time::timeout(CONFIRMATION_TIMEOUT, client.confirm_access_state()).await {
             Ok(Ok(AccessState { is_confirmed: true })) => return true,
@@ -121,7 +122,7 @@ pub(super) async fn confirm_access_change(client: &Client) -> bool {
             Err(_) => "the node did not answer".to_owned(),
         };
     eprintln!(
-        "warning: the change applies, but is only local so far ({cause}). Until the node has sent it \
+        "warning: {change} applies, but is only local so far ({cause}). Until the node has sent it \
          to its hubs, a restore of its whole directory undoes it."
     );
     false

@@ -51,7 +51,8 @@ impl TokenArguments {
         let term = if is_change { require_active_replica(&directory).await? } else { None };
         if let Some(name) = self.revoke {
             tokens.revoke_token(name.clone())?;
-            let is_confirmed = confirm_access_change(&directory.create_client()?).await;
+            let is_confirmed =
+                confirm_access_change(&directory.create_client()?, "the revocation").await;
             replicate_secrets(&directory, term).await?;
             let result = json!({ "revoked": name, "is_confirmed": is_confirmed });
             return output.print(&result, format_args!("Revoked {name}."));
@@ -65,7 +66,7 @@ impl TokenArguments {
         let mut result = json!({ "url": url, "token": token });
         if self.reset {
             result["is_confirmed"] =
-                confirm_access_change(&directory.create_client()?).await.into();
+                confirm_access_change(&directory.create_client()?, "the revocation").await.into();
         }
         if is_change {
             replicate_secrets(&directory, term).await?;

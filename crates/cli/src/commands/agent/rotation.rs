@@ -13,6 +13,7 @@ use zoweave_runtime::files;
 
 use super::signing::{Selection, Signer, SigningArguments, check_results, print_results};
 use super::spread::measure_spread;
+use crate::commands::contact::confirm_access_change;
 use crate::commands::federation::fetch_latest_version;
 use crate::output::Output;
 
@@ -118,6 +119,9 @@ impl RotateArguments {
             eprintln!("The new secret is in {}. Back it up now.", path.display());
         }
         let rotated: Vec<_> = results.iter().flatten().collect();
+        if all && (emergency || replace_secret) && !rotated.is_empty() {
+            confirm_access_change(&client, "the new key of the access list").await;
+        }
         match (directory, rotated.iter().map(|agent| agent.cosigner_count).min()) {
             (Some(directory), Some(_)) if emergency => {
                 let config = load_current_config(&directory, &client).await?;
