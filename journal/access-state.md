@@ -54,6 +54,30 @@ The other two seeds were rollbacks in place, which [3.6](bugs/3.6-restore-revive
 A dishonest primary can now delete entries at all members, through the log. Under 0.3 it could only omit them from its own answers and its forwarding, while the node also wrote to two cosigners directly.
 Such a primary could already hide a node's restore. A running node writes the entries again on its next link.
 
+Entries from before the upgrade are read from the primary and, directly, from the other members. Release 0.3 relayed those reads. So a restored node that can reach only its primary misses a change from a failover
+under 0.3, if it has not run since that failover.
+
+## Measurements
+
+Six hubs and one node ran on 8 cores of a busy machine, with the profile `timing`. A start is timed from the spawn until a local message is delivered. "Before" is main without this change. Each pair ran in turn, once, with three restarts.
+
+| Rules | Round trip between all processes | Restart: before; after | Restore of the directory | Hubs' CPU per restart | One rule's command |
+|--:|--:|---|---|---|---|
+| 0 | 0 | 0.03 s; 0.03 s | 0.04 s; 0.04 s | 0.06 s; 0.05 s | 2.0 ms; 3.2 ms |
+| 0 | 40 ms | 0.60 to 0.62 s; 0.59 to 0.61 s | 0.82 s; 0.83 s | 0.12 s; 0.13 s | 1.2 ms; 91 ms |
+| 99,990 | 0 | 7.2 to 8.0 s; 0.55 to 0.69 s | 3.9 s; 2.2 s | 5.4 s; 0.15 s | 1.6 ms; 4.7 ms |
+| 99,990 | 40 ms | One restart exceeded 60 s; 1.6 to 1.7 s | Not reached; 4.8 s | Not reached; 0.28 s | Not reached; 90 ms |
+
+Before, each link got the whole list, which the primary forwarded to five members. Now it gets only what the log lacks. A rule's command takes two round trips, since it now waits for a majority.
+Failovers were not timed on processes.
+
+## What this does not cover
+
+- The list does not name the node's agents: 500,000 would exceed it, and the groups already list them. So bugs 13.4, 39.4, 40.1 and 4.4 are unchanged. Aliases (39.3) are not in it either.
+- A named token has no expiry, so each revocation is an entry for good. The tokens of sub-agents add no entry.
+- The rules for keys remain the larger half of the code. The node's part did not shrink.
+
 ## Wrong guesses
 
 - The first version refused all changes of aliases at a restored node without hubs. `test_alias_that_is_added_after_a_restore_is_retained` needs them. Only rules that admit a sender wait now.
+- The log was expected to end all ten bugs. Those at changes of the key and at upgrades from 0.1 and 0.2 do not depend on the replication.

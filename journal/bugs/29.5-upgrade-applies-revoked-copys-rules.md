@@ -17,7 +17,7 @@ That had no effect until the upgrade, which lifted the block.
 
 ## Fix
 
-A migration marks the stored access key if one of the node's logs has an emergency rotation (`contacts/inherited_key.rs`). The node
+A migration marks the stored access key if one of the node's logs has an emergency rotation (`contacts/migrations/inherited_key.rs`). The node
 treats that key's list as revoked unless it knows of a restore or a recovery, since its store and journal then have all its own rules.
 Once an agent has attached, it starts the generation that 0.2 omitted. Doing so with the secret off the host caused
 [42.2](42.2-upgraded-node-ignores-own-rules.md), and was undone.

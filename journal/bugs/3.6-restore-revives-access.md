@@ -21,7 +21,7 @@ journal was not repeated, any unparsable line was skipped, and a hub without spa
 - The node accepts, offers and transmits nothing before it has applied the list. It records the token of each send until then,
   durably, and cancels those of a revoked one. The state machine checks each call's token against the store.
 - After every start, a named token's other sensitive calls get `unavailable` until then. In the first 3 s they wait instead
-  (`contacts/held_commands.rs`), and so do the default token's calls on dead letters, keys, contacts, rules and cards.
+  (`contacts/admission.rs`), and so do the default token's calls on dead letters, keys, contacts, rules and cards.
 - A majority of the group [confirms each change](../access-state.md), and a command says if it has not. A node that knows of its restore accepts only blocks until it has read its list.
 - Failed appends and refused writes are repeated. A revoked token's file is renamed until the journal has its entry. A damaged
   line stops the start.

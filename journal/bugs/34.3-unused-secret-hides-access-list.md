@@ -28,7 +28,7 @@ invitation's entries if no list revokes it ([access-state](../access-state.md#li
 
 `test_block_survives_a_replacement_that_reached_no_node` in `tests/regressions/test_runbook_faults.py`.
 
-`test_block_survives_a_recovery_with_an_unused_secret` and `test_block_survives_a_recovery_without_an_unused_secret_that_the_node_has_seen` in
+`test_block_survives_a_recovery_with_an_unused_secret` and `test_rule_survives_a_recovery_without_an_unused_secret_that_the_node_has_seen` in
 `tests/regressions/test_access_list_faults.py`.
 
 ## Cost

@@ -16,7 +16,7 @@ An independent model that tested the runbooks under faults.
 
 ## Fix
 
-After a migration from store format 1, the node adds an inventory of its named tokens to the list (`contacts/token_inventory.rs`). It
+After a migration from store format 1, the node adds an inventory of its named tokens to the list (`contacts/migrations/token_inventory.rs`). It
 revokes each token that a later inventory has and the first lacks. A token of 0.3 has a `version` in its file, and is in no inventory.
 
 ## Tests
