@@ -21,7 +21,7 @@ list supplies only revoked tokens.
 
 The command contacts the node before it changes the file.
 
-A node with an attached agent ignores the secrets that follow the last one in use. A restored or rebuilt node revokes a former list only once it has read it, and applies its own
+Once an agent has attached, the node ignores the secrets that follow the last one in use. A restored or rebuilt node revokes a former list only once it has read it, and applies its own
 invitation's entries if no list revokes it ([access-state](../access-state.md#lists-that-were-never-copied)). So the thief of a secret that 0.2 replaced, which left no entry, still changes no rule.
 
 ## Tests

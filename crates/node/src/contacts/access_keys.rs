@@ -8,7 +8,7 @@ use zoweave_runtime::Store;
 
 use super::entries::{build_revocation, has_entry};
 use crate::access_journal::{AccessChange, AccessEntry};
-use crate::identity::Identity;
+use crate::identity::keys::Keys;
 
 /// What the available rotation secrets imply.
 #[derive(Clone, Serialize, Deserialize)]
@@ -31,20 +31,19 @@ impl From<AccessKey> for DerivedKeys {
 /// Returns `None` unless the node's current secret is available. `announcements` may be forged.
 pub(super) fn derive_keys(
     store: &Store,
-    identity: &mut Identity,
+    keys: &mut Keys,
+    has_attached: bool,
     announcements: &[AccessEntry],
 ) -> Option<DerivedKeys> {
-    let is_attached = identity.list_agents().any(|agent| agent.is_attached());
-    let keys = &mut identity.keys;
     let mut secrets = keys.list_own_secrets();
     let owner_tags: HashSet<_> = keys.list_active_owner_tags().collect();
-    // A replacement that reached no node leaves an unused secret in its file. Only an attach shows that the
-    // agents' stored logs are current.
+    // A replacement that reached no node leaves an unused secret in its file. Only an attach of this
+    // process shows that the agents' stored logs are current.
     let is_used = |secret: &RotationSecret| {
         let owner_tag = secret.derive_owner_tag();
         owner_tags.contains(&owner_tag) || keys.secrets.revocations.successor == Some(owner_tag)
     };
-    if let Some(index) = secrets.iter().rposition(is_used).filter(|_| is_attached) {
+    if let Some(index) = secrets.iter().rposition(is_used).filter(|_| has_attached) {
         secrets.truncate(index + 1);
     }
     let newest = secrets.last()?;

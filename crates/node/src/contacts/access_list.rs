@@ -131,6 +131,7 @@ impl AccessList {
     pub fn handle_event(&mut self, context: &mut Context, identity: &Identity, event: &Event) {
         match *event {
             Event::LinkUp { .. } | Event::AgentKeysAdded { .. } => self.keys.mark_dirty(),
+            Event::AgentAttached { .. } => self.keys.has_attached = true,
             Event::RotationBoundApplied { owner_tag, bound } => {
                 let change = AccessChange::RotationBound(owner_tag);
                 self.add_entries(context, identity, vec![AccessEntry { revision: bound, change }]);

@@ -37,6 +37,8 @@ pub(super) struct ListKeys {
     unrevoked_lists: BTreeMap<Digest, Vec<AccessEntry>>,
     /// Whether the store had no key at the start, as that of a rebuilt node.
     is_store_new: bool,
+    /// Whether an agent has attached since the start.
+    pub has_attached: bool,
     inherited_key: InheritedKey,
     /// Whether [`PENDING_KEYS`] has a row.
     has_pending_keys: bool,
@@ -52,6 +54,7 @@ impl ListKeys {
         let former_keys = store.get(&FORMER_KEYS, &()).unwrap_or_default();
         Self {
             is_dirty: key.is_some(),
+            has_attached: false,
             is_store_new: key.is_none(),
             key,
             unrevoked_lists: list_unrevoked(store, &former_keys)
@@ -180,12 +183,13 @@ impl ListKeys {
             return None;
         }
         self.inherited_key.clear_without_secret(store, identity);
-        let derived = derive_keys(store, identity, &self.announcements)
-            .filter(|derived| !self.is_from_outdated_file(store, derived))
-            .or_else(|| self.load_pending_keys(store))
-            .or_else(|| {
-                self.key.is_none().then(|| derive_agent_key(store))?.map(DerivedKeys::from)
-            })?;
+        let derived =
+            derive_keys(store, &mut identity.keys, self.has_attached, &self.announcements)
+                .filter(|derived| !self.is_from_outdated_file(store, derived))
+                .or_else(|| self.load_pending_keys(store))
+                .or_else(|| {
+                    self.key.is_none().then(|| derive_agent_key(store))?.map(DerivedKeys::from)
+                })?;
         self.defer_key_change(store, derived, has_read_list)
     }
 
