@@ -75,7 +75,7 @@ Failovers were not timed on processes.
 
 - The list does not name the node's agents: 500,000 would exceed it, and the groups already list them. So bugs 13.4, 39.4, 40.1 and 4.4 are unchanged. Aliases (39.3) are not in it either.
 - A named token has no expiry, so each revocation is an entry for good. The tokens of sub-agents add no entry.
-- The rules for keys remain the larger half of the code. The node's part did not shrink.
+- The rules for keys remain the larger half of the code. The node's source grew by 636 lines, half of them with its split into parts, and the hub's by 81.
 
 ## Wrong guesses
 
