@@ -78,6 +78,11 @@ impl Settings {
     pub fn notice_refresh_interval(&self) -> Duration {
         self.notice_ttl / 6
     }
+
+    /// A notice of this age has missed a renewal.
+    pub fn overdue_notice_age(&self) -> Duration {
+        2 * self.notice_refresh_interval()
+    }
 }
 
 impl Default for Settings {

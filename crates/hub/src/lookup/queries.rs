@@ -311,8 +311,7 @@ fn decide_from_replica(context: &mut Context, witness: &mut Witness, query: Quer
         (AgentStatus::Active, _) => {
             let notice = witness.get_notice(context, home, agent);
             // A renewal replaces a notice well before this age.
-            let renewal_time =
-                context.io.now.wall - 2 * context.config.settings.notice_refresh_interval();
+            let renewal_time = context.io.now.wall - context.config.settings.overdue_notice_age();
             if home == context.hub_id
                 && notice.as_ref().is_none_or(|notice| notice.issued_at() < renewal_time)
             {

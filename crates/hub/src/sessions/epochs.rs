@@ -234,9 +234,19 @@ impl Sessions {
         link: LinkId,
         agents: Vec<AgentId>,
     ) {
+        let home = self.nodes[&link].home;
         for agent in agents {
-            if self.get_attached_link(agent) == Some(link) {
-                witness.request_notice(context, self.nodes[&link].home, agent);
+            if self.get_attached_link(agent) != Some(link) {
+                continue;
+            } else if home == context.hub_id {
+                witness.request_notice(context, home, agent);
+                continue;
+            }
+            // An acting primary's round yields no notice, and would delay the logins behind it. While
+            // the home hub is away, its nodes ask for all their agents at each check.
+            witness.recover_notices(home);
+            if witness.has_recent_notice(context, home, agent) {
+                self.push_renewed_notice(context, witness, home, agent);
             }
         }
     }

@@ -279,6 +279,11 @@ impl Witness {
         member.proposer.as_ref()?.get_notice(context, &member.replica, agent)
     }
 
+    /// Whether the agent has a notice that has missed no renewal. It reads no row.
+    pub fn has_recent_notice(&self, context: &Context, home: HubId, agent: AgentId) -> bool {
+        self.get_proposer(home).is_some_and(|proposer| proposer.has_recent_notice(context, agent))
+    }
+
     /// Returns at most `limit` events from sequence number `from` on. At the home hub,
     /// witnessed events carry its KERI receipt.
     pub fn read_log(

@@ -28,9 +28,8 @@ pub fn check_notices(report: &mut Report, config: &NodeConfig, status: &NodeStat
         }
         _ => format!("the first notice expires in {}", humantime::format_duration(time_left)),
     };
-    // A node asks for a new notice before two refresh intervals have passed.
     let settings = config.settings;
-    if time_left + 2 * settings.notice_refresh_interval() >= settings.max_notice_age() {
+    if time_left + settings.overdue_notice_age() >= settings.max_notice_age() {
         report.add_success("notices", message);
     } else if status.can_evacuate && !time_left.is_zero() {
         let remedy = "none: unless the home hub returns, the node moves its agents before then";

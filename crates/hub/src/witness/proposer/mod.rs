@@ -148,6 +148,12 @@ impl Proposer {
         acting.may_serve_tip(replica, &entry, notice.tip).then_some(notice)
     }
 
+    /// Whether the agent has a notice that has missed no renewal. It reads no row.
+    pub fn has_recent_notice(&self, context: &Context, agent: AgentId) -> bool {
+        let min_time = context.io.now.wall - context.config.settings.overdue_notice_age();
+        self.notices.get_time(context, agent) > Some(min_time)
+    }
+
     /// Whether lookups for the agent of `entry` can get a notice without another login.
     pub fn can_serve_notice(
         &self,

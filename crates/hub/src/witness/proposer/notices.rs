@@ -90,6 +90,11 @@ impl Notices {
         Some(hashed.batch.entries[usize::from(*index)].1)
     }
 
+    /// Returns the time of [`Self::get_notice`]'s result, without hashing its batch.
+    pub(super) fn get_time(&self, context: &Context, agent: AgentId) -> Option<Timestamp> {
+        Some(self.list_ranks(context, agent).into_iter().max()??.1)
+    }
+
     /// Whether a notice for `tip` under `header` outranks the agent's held ones.
     pub(super) fn is_better_notice(
         &self,
