@@ -6,16 +6,22 @@
 use std::time::Duration;
 
 use zoweave_protocol::collections::HashMap;
-use zoweave_protocol::{AgentId, HubId, Instant};
+use zoweave_protocol::{AgentId, HubId, Instant, Timestamp};
+use zoweave_runtime::Table;
 
 use super::Services;
-use crate::Context;
 use crate::identity::keys::Phase;
 use crate::keyring::Change;
+use crate::{Context, table_ids};
 
+/// By home hub, the time of a recent notice. It tells expired notices from withheld ones after a start.
+const NOTICE_TIMES: Table<HubId, Timestamp> = Table::new(table_ids::HUB_NOTICE_TIMES);
 const MIN_CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
 /// Lets a restored node learn that its agents have already left a removed or replaced hub.
 const MAX_FEDERATION_DELAY: Duration = Duration::from_secs(10);
+
+/// All agents' notices are renewed together, so a few represent them.
+const NOTICE_SAMPLE_SIZE: usize = 64;
 
 #[derive(Default)]
 pub(super) struct LossDetector {
@@ -50,7 +56,8 @@ pub(super) fn compute_confirmation_delay(context: &Context) -> Duration {
 }
 
 impl LossDetector {
-    pub fn inspect_hubs(&mut self, services: &Services) {
+    pub fn inspect_hubs(&mut self, services: &mut Services) {
+        services.store_notice_times();
         let (context, links) = (&*services.context, &*services.links);
         let now = context.io.now.monotonic;
         let outage_limit = context.config.settings.notice_ttl / 3;
@@ -155,6 +162,18 @@ impl Services<'_, '_> {
             && !keys.secrets.has_recorded_retirement(id)
     }
 
+    fn store_notice_times(&mut self) {
+        for hub in self.links.list_groups() {
+            let mut agents = self.links.list_group_agents(hub).take(NOTICE_SAMPLE_SIZE);
+            let time =
+                agents.find_map(|id| Some(self.identity.get_attached(id)?.notice.issued_at()));
+            let store = &mut self.context.io.store;
+            if let Some(time) = time.filter(|_| store.get(&NOTICE_TIMES, &hub) < time) {
+                store.put(&NOTICE_TIMES, &hub, &time);
+            }
+        }
+    }
+
     fn find_cause(&self, hub: HubId) -> Option<Cause> {
         let context = &*self.context;
         if context.federation.get_hub(hub).is_none() {
@@ -166,20 +185,25 @@ impl Services<'_, '_> {
         let now =
             context.io.clock.get_reference_time().into_iter().fold(context.io.now.wall, Ord::min);
         let (max_age, mut has_old_notice) = (context.config.settings.notice_ttl / 2, false);
+        let is_unreachable = self.links.get_home_standby_link(hub).is_none();
+        let may_have_expired = is_unreachable
+            && (context.io.store.get(&NOTICE_TIMES, &hub))
+                .is_some_and(|time| time + context.config.settings.max_notice_age() <= now);
         for agent in self.links.list_group_agents(hub).map(|id| self.get_agent(id)) {
             match agent.get_attached() {
                 Some(attached) if now < attached.notice.issued_at() + max_age => return None,
                 Some(_) => has_old_notice = true,
                 // The tip has had a notice, and the acting primary has none that is still valid.
                 None => {
-                    has_old_notice |=
-                        agent.session.is_awaiting_notice() && agent.controller.is_tip_acknowledged()
+                    has_old_notice |= may_have_expired
+                        && agent.session.is_awaiting_notice()
+                        && agent.controller.is_tip_acknowledged()
                 }
             }
         }
         if has_old_notice {
             return Some(Cause::OldNotices);
         }
-        self.links.get_home_standby_link(hub).is_none().then_some(Cause::Unreachable)
+        is_unreachable.then_some(Cause::Unreachable)
     }
 }

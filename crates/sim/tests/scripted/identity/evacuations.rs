@@ -373,3 +373,45 @@ fn operator_moves_a_node_with_a_standby_away_and_back() {
         assert_messages_flow(&mut simulation, &alice, &bob);
     }
 }
+
+#[test]
+fn overdue_notices_cost_the_acting_primary_no_rounds() {
+    let (mut simulation, ..) = start_with_fallback();
+    simulation.stop_host(HUB, StopKind::PowerLoss);
+    simulation.run_for(WAIT);
+    let counts = std::rc::Rc::new(std::cell::Cell::new((0, 0)));
+    let shared = counts.clone();
+    simulation.set_frame_filter(move |_, receiver, frame| {
+        let (requests, answers) = shared.get();
+        match frame {
+            Frame::Session(SessionFrame::RefreshNotices(_)) => shared.set((requests + 1, answers)),
+            Frame::Session(SessionFrame::Notices(_)) if receiver == NODE => {
+                shared.set((requests, answers + 1))
+            }
+            _ => {}
+        }
+        FrameAction::Deliver
+    });
+    simulation.run_for(NOTICE_TTL / 3);
+    counts.take();
+    simulation.run_for(NOTICE_TTL / 20);
+    assert!(matches!(counts.get(), (1.., 0)), "{counts:?}");
+}
+
+#[test]
+fn withheld_notices_in_a_short_outage_move_no_agent() {
+    let (mut simulation, alice, _) = start_with_fallback();
+    simulation.set_frame_filter(|_, _, frame| {
+        match format!("{frame:?}").contains("StoreNotices") {
+            true => FrameAction::Drop,
+            false => FrameAction::Deliver,
+        }
+    });
+    simulation.rotate_agent(&alice, RotateRequest::default());
+    simulation.stop_host(HUB, StopKind::Kill);
+    simulation.restart_host(NODE, StopKind::Graceful);
+    simulation.run_for(NOTICE_TTL / 4);
+
+    assert_eq!(simulation.get_agent_info(&alice).state, AgentState::AwaitingNotice);
+    assert_eq!(list_node_alerts(&simulation), []);
+}
