@@ -10,7 +10,7 @@ other member may. A move through the acting primary already worked without a rec
 | Option | Why not |
 |---|---|
 | A timer in the node, from the loss of the link | A restart or a takeover resets it. A node that was offline for 5 h would wait past the expiry. It remains as the rule for a node that has no notice to judge by. |
-| The last notice's time, in the store | A node restored from yesterday's backup, while its hub is restored for ten minutes, would move. That is the main job's fault. |
+| Only the last notice's time, in the store | A node restored from yesterday's backup, while its hub is restored for ten minutes, would move. That is the main job's fault. |
 | The acting primary reports the length of the outage | It needs a new frame and durable state across view changes, and one hub's word would move every node. |
 | **The age of the newest notice that the node is served** | Chosen. The group has signed it, no state is needed, and a drained hub that still renews is not lost. |
 
@@ -18,7 +18,8 @@ The newest notice decides, not the oldest: a cosigner that missed one `StoreNoti
 `notice_ttl / 3 - max_clock_skew`, or 1 h 55 min, and needs an outage of at least 2 h.
 
 I first assumed that an acting primary attaches with an expired notice. It answers `AwaitingNotice`, so a node that starts after the expiry saw no notice and would have waited 2 h. An agent whose tip once
-had a notice now counts as evidence. A restored agent has a new tip, and so does not.
+had a notice now counts as evidence. A restored agent has a new tip, and so does not. A random seed with a drained hub then raised a false `move_required`, presumably for a withheld notice.
+So that evidence now also needs the hub to be unreachable, and the last notice whose time the node stored to have expired.
 
 The decision is a row in the store. Without it, a restart between a move's two events left agents without a notice and without evidence.
 
@@ -43,6 +44,21 @@ A group has no primary once its nodes have left and its acting primary restarts.
 ## Measurements
 
 200 random seeds (20 h of virtual time, 1,231 stops, 277 restores) broke no promise.
+
+Six hubs and two nodes ran on 8 cores of a busy machine, with 100 messages a second to skewed recipients. The home hub was killed. Each row is one run.
+
+| Agents | `notice_ttl` | Moved | Messages during the moves: p50, p99, longest | |
+|---|---|---|---|---|
+| 100,000 | 180 s | 6,279 in 97 s | 1,346 were still undelivered | Before the change below |
+| 100,000 | 150 s | 96,329 in 115 s, when the run was cut off | 0.3, 32, 51 s | The notices expired after 51 s of moving |
+| 100,000 | 60 s | All in 107 s | 0.3, 63, 82 s | They expired even earlier |
+| 20,000, with a standby | 120 s | All in 19 s | 0.18, 0.96, 1.5 s | No notice expired |
+
+In the last three, every message arrived once. The default `notice_ttl` leaves 6,900 s for those 107 s.
+
+The first run failed for a reason that the simulator's 2,500 agents did not show. Once notices are overdue, a node asks for all of them at each check, and the acting primary ran a round for each request, although it
+signs no notice. It was saturated from then on, and the moves' logins waited behind those rounds. It now answers from memory, and only with a younger notice. That also took the median delay of mail
+before the moves from 156 to 15 ms.
 
 ## Not done
 
