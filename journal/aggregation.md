@@ -70,7 +70,24 @@ A hub with mail pays for the last two anyway, and a federation of 40 pays for th
 
 On separate machines, with 2,500 rotations a second at one hub, saturated cosigners closed their links about once a second, at the limit of unverified bulletins.
 By our reading, a busy step gave verification 6 bulletins and publication 125 rotations, however long it was. The lagging hub also fetched what it had already queued, and paid for each copy.
-Both jobs now have the whole budget of a step, a known copy is free, and an excess `Publish` is dropped and fetched later. The gain under load is not measured yet.
+Both jobs now have the whole budget of a step, a known copy is free, and an excess `Publish` is dropped and fetched later.
+
+A copy of `key-leak.toml` with 48,000 agents and an outage of 3 s ran on 8 cores, twice for each build in turn. The later build also has other savings at the hub, so the gain is not this change's alone.
+
+| | Revocation p50, ms | p99 | Mail's p99, s |
+|---|---|---|---|
+| Before | 620, 724 | 2,670, 2,320 | 17.4, 15.2 |
+| After | 429, 466 | 1,210, **2,250** | 10.4, 13.5 |
+
+The same budget may explain the 4.6 s in [key-leak.md](key-leak.md). We did not confirm that.
+
+## On separate machines
+
+With aggregation and the cheaper links, the hubs used 5.06 ms of CPU per message at 121 hubs and 6.45 ms at 1,000, in one run each and with slightly different builds. **That growth of 27% misses the target.**
+The rotations added nothing measurable: 6.77 ms before them, while links were still opening. The revocation p99 was 717 ms at 121 hubs, and **22 s** at 1,000, where a starved machine collapsed.
+
+At 121 hubs, 249 of 4,304 rotations returned unwitnessed. 212 of them were on the throttled machine, whose hubs logged that they were too slow. A hub that has handed over signs no notice,
+so we attribute them to that, and the other 37 to the restores. We did not match single rotations.
 
 ## Not done
 
