@@ -108,6 +108,8 @@ impl Fixture {
         }
         assert!(fixture.replicas[0].events.contains(&RegisterEvent::Missing));
         assert_eq!(fixture.create_register(0), Ok(()));
+        // Replica 1 learns of the register on its own link, which can be the slower one.
+        fixture.run_for(Duration::from_millis(10));
         fixture
     }
 
