@@ -53,6 +53,8 @@ Of 26,000 new seeds of all kinds, on four commits up to `110086a6`, 5 failed. [c
 The open causes are [55.1](bugs/55.1-joined-group-counts-as-restored.md) (by its symptom only), [70.2](bugs/70.2-withheld-claim-blocks-reused-key.md), [70.3](bugs/70.3-late-counter-discards-later-log.md) and [70.4](bugs/70.4-retry-matches-expired-import.md).
 In 55.1's seeds the cosigners' restores were under a minute old, so the fix that its file proposes would not help.
 
+At `9a084c65`, delegation seed 7000000000118 reported `task_ended` without a cause. It is not traced, and 1,400 seeds with sub-agents did not repeat it. One guess is that `checker/causes.rs` does not count an ended chain as a cause.
+
 Seed 20854, one of 4,000 more at `f4839dca`, has no bug file or test yet. One of two hubs was restored, installed the other's log, and was killed before it had compared its own counter.
 At its next start it counted as restored in every group again. The other hub was wiped just then, so the group discarded a log that was intact. That errs on the safe side, but breaks the quorum log's first invariant.
 
@@ -108,6 +110,10 @@ Independent models read these in the code, or saw them once. None has a test.
 | Federation | A move during a failover got 503 with an empty reason. Rate-limited requests for versions may be repeated only on a new link. |
 | Clients | Rust text that escapes to over 33 MiB. After a listing, `cancel_message` may cancel another process's message with the same key. |
 | Checks | The audit does not check that an awaited session log is the backup's, and never runs `agent recover --lost-rotations`. Simulations with the real store are not deterministic. |
+
+## Sub-agents
+
+Hubs keep each retired sub-agent's log for ever, and peers its pin for 12 hours. Nothing retires one that a restore has lost ([delegation.md](delegation.md#sub-agents)). No independent review has covered delegation yet.
 
 ## Other misses
 

@@ -384,3 +384,25 @@ fn search_returns_only_the_verified_delegates_of_a_delegator() {
         }
     }
 }
+
+#[test]
+fn revocation_fails_a_task_at_the_next_update_of_the_delegate() {
+    let Deployment { mut simulation, organization, alice, bob } = Deployment::start();
+    let (task, request) = simulation.open_task(&alice, &bob, "work");
+    simulation.assert_delivered(request);
+    simulation.revoke_delegation(&organization, &alice);
+    simulation.run_for(SETTLE_TIME);
+    let update =
+        || MessageRequest::UpdateTask(task, zoweave_client::types::UpdateTaskRequest::default());
+    let updates = [&alice, &alice, &bob].map(|agent| {
+        let message = simulation.send_request(agent, update());
+        simulation.run_for(Duration::from_millis(1));
+        message
+    });
+    assert_failed(&mut simulation, updates[0], FailureReason::InvalidDelegation, false);
+    simulation.run_for(SETTLE_TIME);
+    for agent in [&alice, &bob] {
+        assert!(simulation.get_task(agent, task, SETTLE_TIME).unwrap().state.is_terminal());
+    }
+    simulation.check_promises().unwrap();
+}
