@@ -31,6 +31,15 @@ and steps took up to 485 ms. The backlog had not drained after 92 s. We profiled
 
 The changes were measured together. The cores were still saturated afterwards, and the remaining wait was in the senders' congestion windows.
 
+## Lookups under overload
+
+On separate machines the large hub delivered almost nothing, even before the first rotation. We reproduced that with 500,000 agents, 7,000 messages a second and the hubs at 30% of a core,
+but not with 132,000 agents. Nearly every message was a first contact, and 80% of the hub's steps answered lookups, mostly with reads from the store. Messages have congestion windows and lookups had none,
+so the lookups filled the links, steps took 1 to 2 s, and every later stage of a message waited behind a growing queue.
+
+Nodes now keep [a window of queries](../docs/protocol/lookup.md#queries) per home hub. Its delay target is below that of mail, so lookups yield first.
+We rejected a fixed window, which would limit 10,000 first contacts across 300 ms, and refusals by the hub, which would still have to read each query and its repetitions.
+
 ## The limit of 3 s
 
 At 1,000 messages and 800 rotations a second the cores suffice. With an outage of 5 s, the longest message between agents that did not rotate took 1.07 s.

@@ -8,6 +8,7 @@
 mod commands;
 mod delegations;
 mod expiry;
+mod query_windows;
 mod resolver;
 mod sender;
 mod standby_watch;
@@ -164,6 +165,7 @@ impl Pins {
     pub(crate) fn next_timeout(&self) -> Option<Instant> {
         [
             self.resolver.next_timeout(),
+            self.watch_list.get_synchronized_link().and_then(|_| self.resolver.next_send_time()),
             self.watch_list.next_timeout(),
             self.table.next_timeout(),
             self.delegations.next_timeout(),

@@ -19,6 +19,7 @@ use zoweave_runtime::scheduling::Job;
 use zoweave_runtime::{LinkId, RequestId, Timers};
 
 use super::commands::Report;
+use super::query_windows::QueryWindows;
 use super::{Initiator, Peer, Pins, table};
 use crate::{Context, Event};
 
@@ -89,6 +90,7 @@ pub(super) struct Resolver {
     /// The unanswered queries, by tag.
     exchanges: HashMap<u64, Exchange>,
     unsent_tags: Vec<u64>,
+    windows: QueryWindows,
     next_tag: u64,
     /// When each lookup last failed.
     failures: Cache<LookupKey, Instant>,
@@ -167,6 +169,8 @@ impl Pins {
         }));
         for answer in answers {
             if let Some(exchange) = self.resolver.take_exchange(answer.tag) {
+                let now = context.io.now.monotonic;
+                self.resolver.windows.record_answer(now, exchange.home, answer.tag);
                 self.handle_answer(context, exchange, answer);
             }
         }
@@ -523,10 +527,11 @@ impl Resolver {
     /// Repeats every open query on the next link.
     pub fn requeue_queries(&mut self) {
         self.unsent_tags = self.exchanges.keys().copied().collect();
+        self.windows = QueryWindows::default();
     }
 
     pub fn send_queries(&mut self, context: &mut Context, link: LinkId) {
-        for tags in std::mem::take(&mut self.unsent_tags).chunks(MAX_QUERY_COUNT) {
+        for tags in self.take_sendable_tags(context.io.now.monotonic).chunks(MAX_QUERY_COUNT) {
             let build_query = |&tag: &u64| {
                 let Exchange { key: (agent, _), home, mode, cursor } = *self.exchanges.get(&tag)?;
                 Some(Query { tag, agent, home, known_tip: cursor.known_tip, mode })
@@ -538,6 +543,30 @@ impl Resolver {
 
     pub fn next_timeout(&self) -> Option<Instant> {
         self.timers.next()
+    }
+
+    /// Returns when a full window admits further queries without an answer.
+    pub fn next_send_time(&self) -> Option<Instant> {
+        self.windows.next_timeout()
+    }
+
+    /// Queries that start a message wait for their window. Those that complete one do not.
+    fn take_sendable_tags(&mut self, now: Instant) -> Vec<u64> {
+        let mut tags = std::mem::take(&mut self.unsent_tags);
+        tags.retain(|tag| match self.exchanges.get(tag) {
+            Some(exchange) if exchange.key.1 == LookupKind::Notice(exchange.home) => {
+                self.windows.add_query(exchange.home, *tag);
+                false
+            }
+            exchange => exchange.is_some(),
+        });
+        for tag in self.windows.take_admitted_tags(now, |tag| self.exchanges.contains_key(&tag)) {
+            // Otherwise a long backlog would send only queries that are about to time out.
+            self.timers.set(self.exchanges[&tag].key, now + LOOKUP_TIMEOUT);
+            tags.push(tag);
+        }
+        tags.sort_unstable();
+        tags
     }
 
     fn has_failed(&mut self, context: &Context, key: LookupKey) -> bool {
@@ -580,6 +609,7 @@ impl Default for Resolver {
             timers: Timers::new(),
             exchanges: HashMap::default(),
             unsent_tags: Vec::new(),
+            windows: QueryWindows::default(),
             next_tag: 0,
             failures: Cache::new(RESULT_CACHE_CAPACITY),
             renewed_notices: Cache::new(RESULT_CACHE_CAPACITY),
