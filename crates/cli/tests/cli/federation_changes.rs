@@ -196,6 +196,9 @@ async fn doctor_finds_a_small_cosigner_and_the_reassignment_replaces_it() {
         directory,
         "federation reassign-cosigners federation.json --maintainer-key maintainer.key",
     );
+    // The quorum check fails until the new group has signed.
+    wait_until(async || Ok(build_command(directory, "doctor node-0").output()?.status.success()))
+        .await;
     let report = run_command(directory, "doctor node-0");
     assert!(report.contains("have the capacity"), "{report}");
     rotate_key(&alice).await;
