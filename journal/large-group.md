@@ -40,6 +40,16 @@ so the lookups filled the links, steps took 1 to 2 s, and every later stage of a
 Nodes now keep [a window of queries](../docs/protocol/lookup.md#queries) per home hub. Its delay target is below that of mail, so lookups yield first.
 We rejected a fixed window, which would limit 10,000 first contacts across 300 ms, and refusals by the hub, which would still have to read each query and its repetitions.
 
+| 175,122 messages in 25 s | Without the window | With a minimum of 32 |
+|---|---|---|
+| The hub's steps | 1 to 2 s | 0.2 to 0.6 s |
+| Lookups' share of them | 81% | 57% |
+| Reached a handler | 18,006 | 43,577 |
+| Delivered | 2,995 | 14,387 |
+
+**That is still a collapse.** In both runs most deliveries that involved the large hub finished only after its throttling had ended, and we have not traced why receipts lag behind the handlers.
+46 windows of 32 amount to about 300 ms of that hub's time, so we lowered the minimum to 8. That value is not measured. `scenarios/limits/cold-overload.toml` is the scenario.
+
 ## The limit of 3 s
 
 At 1,000 messages and 800 rotations a second the cores suffice. With an outage of 5 s, the longest message between agents that did not rotate took 1.07 s.

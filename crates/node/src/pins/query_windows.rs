@@ -10,7 +10,7 @@ use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::{HubId, Instant};
 
 const INITIAL_LIMIT: f64 = 256.0;
-const MIN_LIMIT: f64 = 32.0;
+const MIN_LIMIT: f64 = 8.0;
 /// A window grows while answers take at most this much longer than its fastest one.
 const TARGET_DELAY: Duration = Duration::from_millis(100);
 /// A hub may hold a query for longer, so the query stops counting at this age.
@@ -128,7 +128,7 @@ mod tests {
         assert_eq!(run_round_trips(&[300; 4]), [256, 512, 1024, 2048]);
         assert_eq!(
             run_round_trips(&[1, 200, 200, 200, 200, 200, 1, 1]),
-            [256, 512, 256, 128, 64, 32, 32, 64]
+            [256, 512, 256, 128, 64, 32, 16, 32]
         );
     }
 
