@@ -38,8 +38,9 @@ One run each on 8 cores of a busy machine. "Before" also lacks that day's other 
 | Its nodes' CPU time | 318 s | 325 s |
 | `limits/hot-hub-overload` with 33,000 agents and bursts of 10 s: deliveries per second in each burst | 20,100; 23,700 | 16,300; 20,600 |
 
-That backlog has 13 messages for each pair, seconds apart, so each record takes its own page at six hubs. Prompt mail causes no page, which `prompt_mail_gets_no_record_and_finished_mail_loses_it` checks.
+With urgent reports, the same drain took 118 s, and 310 s of the hubs' CPU time. That backlog has 13 messages for each pair, seconds apart, so each record takes its own page at six hubs. Prompt mail causes no page, which `prompt_mail_gets_no_record_and_finished_mail_loses_it` checks.
 
 ## Tests
 
 `crates/sim/tests/scripted/messaging/endorsements.rs`, `tests/regressions/test_restored_senders.py`, and the simulator's seeds from 1,500,000,000,000.
+Without the records, 10 of 12 of those seeds fail. They also found a row of a compacted entry that a later claim replaced.

@@ -3,9 +3,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use zoweave_client::types::{MessageKey, Outcome, OutcomesRequest, WaitCondition};
+use zoweave_client::types::{EventData, MessageKey, Outcome, OutcomesRequest, WaitCondition};
 use zoweave_node::command::OutboxCommand;
-use zoweave_protocol::{AgentId, FailureReason};
+use zoweave_protocol::{AgentId, FailureReason, MessageId};
 
 use super::{Check, Exemption, Model, ensure};
 use crate::history::{OperatorAction, Record};
@@ -94,6 +94,7 @@ impl Simulation {
                 Some(FailureReason::SenderRestored) => {
                     ensure!(
                         is_restored_again
+                            || self.has_lost_reported_failure(sender.node, id)
                             || self.is_loss_explained(&model, index, recipient, is_handled),
                         "{index:?} had waited for a second, and its sender has lost it; is_handled = {is_handled}"
                     );
@@ -115,6 +116,18 @@ impl Simulation {
             matches!(observation, Observation::Restored { host, .. } if *host == Host::Node(sender_node))
         });
         (is_handled, is_restored_again)
+    }
+
+    /// Whether `sender_node` reported another reason for message `id`, and was restored afterwards.
+    fn has_lost_reported_failure(&self, sender_node: usize, id: MessageId) -> bool {
+        let mut observations = self.history().observations();
+        observations.any(|observation| {
+            matches!(observation, Observation::NodeEvent { node, event: EventData::Outcome(outcome) }
+                if (*node, outcome.id) == (sender_node, id)
+                    && outcome.failure.is_some_and(|failure| failure.reason != FailureReason::SenderRestored))
+        }) && observations.any(|observation| {
+            matches!(observation, Observation::Restored { host, .. } if *host == Host::Node(sender_node))
+        })
     }
 
     fn is_loss_explained(
