@@ -52,6 +52,7 @@ define_union! {
         Inbox(InboxCommand),
         Tasks(TasksCommand),
         Files(FilesCommand),
+        Channels(ChannelsCommand),
         Contacts(ContactsCommand),
         Directory(DirectoryCommand),
         Events(EventsCommand),
@@ -94,6 +95,10 @@ define_union! {
         File(FileStatus),
         FilePart(Bytes),
         FilePage(Page<FileStatus>),
+        Channel(ChannelInfo),
+        ChannelPage(Page<ChannelInfo>),
+        Posted(PostReceipt),
+        Posts(PostPage),
         Contact(Contact),
         ContactPage(Page<Contact>),
         AccessRule(AccessRule),
@@ -273,6 +278,32 @@ pub enum FilesCommand {
     Delete(FileAddress),
     /// [`Reply::FilePage`].
     List(ListQuery),
+}
+
+#[derive(Debug, Clone)]
+pub enum ChannelsCommand {
+    /// [`Reply::Channel`], once the hub has confirmed the channel, or the error `timeout` after `wait`.
+    Create { agent: Name, request: CreateChannelRequest, wait: Duration },
+    /// The action's reply, or the error `timeout` after `wait`.
+    Call { agent: Name, channel: ChannelAddress, action: ChannelAction, wait: Duration },
+    /// [`Reply::ChannelPage`].
+    List(ListQuery),
+}
+
+#[derive(Debug, Clone)]
+pub enum ChannelAction {
+    /// [`Reply::Channel`].
+    Get,
+    /// [`Reply::Channel`], once the owner admits the agent.
+    Join,
+    /// [`Reply::Channel`]. The owner's call deletes the channel, and waits for the hub's confirmation.
+    Leave,
+    /// [`Reply::Channel`], once the hub has confirmed the change.
+    ChangeMembers(MembershipChange),
+    /// [`Reply::Posted`], once the post has its index.
+    Post(PostRequest),
+    /// [`Reply::Posts`], once there is a post after that index. It is empty after `wait`.
+    Read { after: u64, limit: usize },
 }
 
 #[derive(Debug, Clone)]

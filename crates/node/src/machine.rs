@@ -291,6 +291,9 @@ impl Components {
             Command::Files(command) => {
                 self.pass_to_messaging(context, MessagingInput::Files(request, command))
             }
+            Command::Channels(command) => {
+                self.pass_to_messaging(context, MessagingInput::Channels(request, command))
+            }
             Command::Contacts(command) => {
                 contacts::handle_command(
                     context,

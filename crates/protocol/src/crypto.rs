@@ -17,6 +17,8 @@ use crate::codec;
 pub enum Domain {
     Bulletin,
     Card,
+    ChannelEntry,
+    ChannelPost,
     Cosignature,
     Counters,
     Delegation,
@@ -40,6 +42,8 @@ impl Domain {
         match self {
             Self::Bulletin => "bulletin",
             Self::Card => "card",
+            Self::ChannelEntry => "channel-entry",
+            Self::ChannelPost => "channel-post",
             Self::Cosignature => "cosignature",
             Self::Counters => "counters",
             Self::Delegation => "delegation",

@@ -45,6 +45,8 @@ pub enum EnvelopeKind {
     FileResponse,
     /// A copy of a message that names its body by a hash. Its own kind keeps it from replacing that body at a hub.
     Endorsement,
+    /// Hubs relay it like a message. See [`crate::channel`].
+    Channel,
 }
 
 impl EnvelopeKind {

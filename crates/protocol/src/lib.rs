@@ -3,6 +3,7 @@
 pub mod acting;
 pub mod bulletin;
 pub mod card;
+pub mod channel;
 pub mod content;
 pub mod credentials;
 pub mod crypto;

@@ -5,9 +5,9 @@ use std::ops::Range;
 
 use zoweave_protocol::mutation::Rule;
 use zoweave_sim::random::{
-    FIRST_DELEGATION_SEED, FIRST_DRAIN_SEED, FIRST_EVACUATION_SEED, FIRST_FILE_SEED,
-    FIRST_QUORUM_SEED, FIRST_REPLICA_SEED, FIRST_SCENARIO_SEED, FIRST_WAITING_MAIL_SEED, Sweep,
-    SweepReport, run_seed,
+    CHANNEL_SEED_OFFSET, FIRST_DELEGATION_SEED, FIRST_DRAIN_SEED, FIRST_EVACUATION_SEED,
+    FIRST_FILE_SEED, FIRST_QUORUM_SEED, FIRST_REPLICA_SEED, FIRST_SCENARIO_SEED,
+    FIRST_WAITING_MAIL_SEED, Sweep, SweepReport, run_seed,
 };
 
 fn run_sweep(seeds: Range<u64>, removed_rule: Option<Rule>) -> SweepReport {
@@ -61,6 +61,14 @@ fn promises_hold_while_mail_waits_during_restores() {
 #[test]
 fn promises_hold_while_hubs_are_drained() {
     assert_eq!(run_sweep(FIRST_DRAIN_SEED..FIRST_DRAIN_SEED + 1000, None).failures, []);
+}
+
+#[test]
+fn promises_hold_for_channels() {
+    for (first_seed, count) in [(0, 300), (FIRST_SCENARIO_SEED, 100), (FIRST_REPLICA_SEED, 50)] {
+        let start = CHANNEL_SEED_OFFSET + first_seed;
+        assert_eq!(run_sweep(start..start + count, None).failures, []);
+    }
 }
 
 #[test]

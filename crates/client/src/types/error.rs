@@ -25,7 +25,7 @@ pub struct ApiError {
     pub(crate) retry_after: Option<Duration>,
 }
 
-/// Except for `unavailable`, `timeout` and `internal`, the refused request changed nothing.
+/// Except for `unavailable`, `timeout`, `outcome_unknown` and `internal`, the refused request changed nothing.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
@@ -47,6 +47,12 @@ pub enum ErrorCode {
     NeedsSecret,
     /// The node does not have the payload's file. Upload it, and repeat the call.
     NeedsUpload,
+    /// The channel does not exist, or its owner does not admit the agent.
+    NotMember,
+    /// The channel's owner has shown two different orders.
+    ChannelForked,
+    /// Some of the channel's members may have read the post, so it is not added again.
+    OutcomeUnknown,
     TooLarge,
     /// A queue is full. Repeat the call after a delay.
     Backpressure,
@@ -76,7 +82,10 @@ impl ErrorCode {
             | Self::InvalidState
             | Self::TaskEnded
             | Self::NeedsSecret
-            | Self::NeedsUpload => 409,
+            | Self::NeedsUpload
+            | Self::NotMember
+            | Self::ChannelForked
+            | Self::OutcomeUnknown => 409,
             Self::TooLarge => 413,
             Self::Backpressure => 429,
             Self::Internal => 500,

@@ -143,6 +143,7 @@ fn sends_or_consumes(command: &Command) -> bool {
             | Command::Inbox(InboxCommand::Poll(_))
             | Command::Tasks(_)
             | Command::Files(_)
+            | Command::Channels(_)
     )
 }
 
@@ -173,7 +174,10 @@ fn needs_verified_token(command: &Command) -> bool {
         Command::Files(command) => {
             matches!(command, FilesCommand::Delete(_) | FilesCommand::List(_))
         }
-        Command::Events(_) | Command::Lifetime(_) | Command::WithToken(_) => true,
+        Command::Channels(_)
+        | Command::Events(_)
+        | Command::Lifetime(_)
+        | Command::WithToken(_) => true,
         Command::Pins(_) | Command::Monitoring(_) | Command::Replica(_) => false,
     }
 }

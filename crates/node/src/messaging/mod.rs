@@ -9,6 +9,7 @@
 //! is therefore stored and transmitted in one commit at its sender, and recorded and claimed in one
 //! commit at its recipient.
 
+mod channels;
 mod expiry;
 mod files;
 mod inbox;
@@ -30,6 +31,7 @@ use zoweave_protocol::wire::{Hello, RelayFrame};
 use zoweave_protocol::{AgentId, FailureReason, HubId, Instant};
 use zoweave_runtime::{LinkId, RequestId};
 
+use self::channels::ChannelService;
 use self::files::{FileTransfers, Files};
 pub use self::files::{count_file_rows, read_files};
 use self::inbox::Inbox;
@@ -43,7 +45,7 @@ use self::services::Services;
 pub(crate) use self::tasks::migrations as task_migrations;
 use self::tasks::{TaskCommands, Tasks};
 use self::transport::{InFlight, ReceiptQueue, Receiver, Transmitter};
-use crate::command::{FilesCommand, InboxCommand, OutboxCommand, TasksCommand};
+use crate::command::{ChannelsCommand, FilesCommand, InboxCommand, OutboxCommand, TasksCommand};
 use crate::identity::{Agent, Identity};
 use crate::links::Links;
 use crate::pins::Pins;
@@ -54,6 +56,7 @@ use crate::{Context, Event};
 pub(crate) struct Messaging {
     tasks: Tasks,
     files: Files,
+    channels: ChannelService,
     receipts: ReceiptQueue,
     pipeline: Pipeline,
 }
@@ -75,6 +78,7 @@ pub(crate) enum MessagingInput<'a> {
     Inbox(RequestId, InboxCommand),
     Tasks(RequestId, TasksCommand),
     Files(RequestId, FilesCommand),
+    Channels(RequestId, ChannelsCommand),
     CommandCancelled(RequestId),
     Event(&'a Event),
     Stop,
@@ -85,6 +89,7 @@ impl Messaging {
         Outbox::enable_clock_check(context);
         // A response costs a sync and a round trip, so it must have the pages of all that a step receives.
         context.io.budget.mark_urgent(tasks::READ_JOB);
+        channels::mark_jobs_urgent(context);
         let pipeline = Pipeline {
             outbox: Outbox::load(&context.io.store, context.io.now.monotonic),
             inbox: Inbox::load(&context.io.store, context.io.now.monotonic),
@@ -96,6 +101,7 @@ impl Messaging {
         Self {
             tasks: Tasks::load(&context.io.store),
             files: Files::load(&context.io.store),
+            channels: ChannelService::load(&context.io.store),
             receipts: ReceiptQueue::default(),
             pipeline,
         }
@@ -109,7 +115,7 @@ impl Messaging {
         pins: &mut Pins,
         input: MessagingInput,
     ) {
-        let Self { tasks, files, receipts, pipeline } = self;
+        let Self { tasks, files, channels, receipts, pipeline } = self;
         let services = &mut Services { context, links, identity, pins, tasks, files, receipts };
         match input {
             MessagingInput::Frame(link, frame) => pipeline.handle_frame(services, link, frame),
@@ -126,13 +132,20 @@ impl Messaging {
             MessagingInput::Files(request, command) => {
                 pipeline.file_transfers.handle_command(services, request, command);
             }
+            MessagingInput::Channels(request, command) => {
+                channels.handle_command(services, &mut pipeline.transmitter, request, command);
+            }
             MessagingInput::CommandCancelled(request) => {
+                channels.cancel_command(request);
                 pipeline.file_transfers.cancel_command(request);
                 pipeline.outbox.cancel_command(request);
                 pipeline.inbox.cancel_command(services, request);
                 pipeline.task_commands.cancel_command(services, request);
             }
-            MessagingInput::Event(event) => pipeline.handle_event(services, event),
+            MessagingInput::Event(event) => {
+                channels.handle_event(event);
+                pipeline.handle_event(services, event);
+            }
             MessagingInput::Stop => {
                 pipeline.receiver.answers.release_all_answers();
                 pipeline.outbox.handle_stop(services);
@@ -147,7 +160,7 @@ impl Messaging {
         identity: &mut Identity,
         pins: &mut Pins,
     ) {
-        let Self { tasks, files, receipts, pipeline } = self;
+        let Self { tasks, files, channels, receipts, pipeline } = self;
         let Pipeline { outbox, inbox, task_commands, file_transfers, transmitter, receiver } =
             pipeline;
         let services = &mut Services { context, links, identity, pins, tasks, files, receipts };
@@ -156,6 +169,7 @@ impl Messaging {
         for key in file_transfers.flush(services, transmitter, inbox::has_body) {
             outbox.fail_damaged_message(services, key);
         }
+        channels.flush(services, transmitter, std::mem::take(&mut receiver.channel_arrivals));
         task_commands.flush(services, outbox, inbox);
         inbox.flush(services);
         task_commands.serve_readers(services, inbox);
@@ -225,6 +239,7 @@ impl Messaging {
             self.tasks.next_timeout(),
             task_commands.next_timeout(),
             self.files.next_timeout(),
+            self.channels.next_timeout(),
             file_transfers.next_timeout(),
         ];
         timeouts.into_iter().flatten().min()

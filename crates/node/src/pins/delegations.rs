@@ -13,7 +13,7 @@ use zoweave_protocol::{AgentId, Instant, KeyState, RotationReason, Tip};
 use zoweave_runtime::Timers;
 use zoweave_runtime::scheduling::{Cost, Job};
 
-use super::{Pins, table};
+use super::{Peer, Pins, table};
 use crate::{Context, Event};
 
 /// A link takes 240 bytes, so a full cache takes about 10 MiB.
@@ -144,6 +144,24 @@ impl Pins {
             return Err(classify_wait(self.fetch_statements(context, delegator, home)));
         }
         Ok(())
+    }
+
+    /// Returns whether an emergency rotation follows `tip` in the log of `agent`, once that is known.
+    pub(super) fn has_later_emergency(
+        &mut self,
+        context: &mut Context,
+        (agent, peer): (AgentId, Peer),
+        tip: Tip,
+    ) -> Option<bool> {
+        let summary = self.delegations.scan_log(context, agent, peer.tip).ok()?;
+        if summary.revocations.get(&Revocation::ALL) > Some(&tip.sequence_number) {
+            return Some(true);
+        }
+        if summary.last_unexplained > tip.sequence_number {
+            self.fetch_statements(context, agent, peer.home);
+            return None;
+        }
+        Some(false)
     }
 
     /// A pin counts only together with a notice that has not expired.

@@ -14,6 +14,7 @@ use rand::SeedableRng;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zoweave_protocol::bulletin::BulletinContent;
+use zoweave_protocol::channel::ChannelFrame;
 use zoweave_protocol::codec::{self, DecodeError};
 use zoweave_protocol::content::{Endorsement, MessageContent, ReceiptContent};
 use zoweave_protocol::file_transfer::FileResponse;
@@ -93,6 +94,7 @@ macro_rules! define_codec_tests {
 define_codec_tests!(
     frame: Frame,
     bulletin_content: BulletinContent,
+    channel_frame: ChannelFrame,
     credentials: Credentials,
     endorsement: Endorsement,
     file_response: FileResponse,

@@ -94,7 +94,7 @@ macro_rules! implement_enum_key {
 }
 
 implement_enum_key!(bool { false => 0, true => 1 });
-implement_enum_key!(EnvelopeKind { Self::Message => 0, Self::Receipt => 1, Self::FileRequest => 2, Self::FileResponse => 3 });
+implement_enum_key!(EnvelopeKind { Self::Message => 0, Self::Receipt => 1, Self::FileRequest => 2, Self::FileResponse => 3, Self::Endorsement => 4, Self::Channel => 5 });
 
 macro_rules! implement_struct_keys {
     ($($name:ident { $($field:tt),* })*) => {$(

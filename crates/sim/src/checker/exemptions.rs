@@ -14,6 +14,8 @@ pub enum Exemption {
     UnnoticedRestoreAtAttach,
     /// Bug 4.9: such a node continues a task, or its peer does.
     UnnoticedRestoreOfTask,
+    /// Bug 4.9: such a node owns a channel, or a member has lost a key event in that way.
+    UnnoticedRestoreOfChannel,
     /// Bug 4.9: a later alert exposes such a restore.
     AlertAfterUnnoticedRestore,
     /// Bug 4.9: peers keep a key that a node and its group have both lost.

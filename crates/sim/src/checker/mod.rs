@@ -47,6 +47,8 @@ pub enum Property {
     P4,
     /// A fork is reported, and neither branch is used afterwards.
     P5,
+    /// A channel's members read one order, each post once, and a removed member neither posts nor reads.
+    Channels,
     NoFalseAlert,
     /// Mail that a hub or its recipient holds outlasts its sender's restore, and queues count no other.
     /// A confirmed access rule outlasts the restore of its node's whole directory.

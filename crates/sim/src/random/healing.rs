@@ -85,6 +85,11 @@ impl Driver {
         self.exchange_new_messages(timeout, MAX_EXCHANGE_COUNT)?;
         self.require_within(timeout, Property::P3, Self::check_tasks)?;
         self.check_deadlines().map_err(|detail| (Property::P3, detail))?;
+        self.check_channel_history().map_err(|detail| (Property::Channels, detail))?;
+        let progress =
+            self.require_within(timeout, Property::Progress, Self::check_channel_progress);
+        self.check_channel_history().map_err(|detail| (Property::Channels, detail))?;
+        progress.or_else(|error| if self.channel.is_some() { Err(error) } else { Ok(()) })?;
         self.require_within(timeout, Property::NoSilentLoss, Self::check_confirmed_rules)?;
         self.require_within(timeout, Property::NoSilentLoss, Self::check_held_mail)
     }
@@ -419,7 +424,7 @@ impl Driver {
     }
 
     /// Whether the agent is, or is about to be, retired or duplicitous.
-    fn is_frozen(&self, agent: &Agent) -> bool {
+    pub(super) fn is_frozen(&self, agent: &Agent) -> bool {
         let mut alerts = self.simulation.history().list_alerts().into_iter();
         self.retiring_agents.contains(&agent.id)
             || alerts.any(|(_, alert)| {

@@ -6,6 +6,7 @@
 //! rather than after a time, so they overlap whatever the waits are.
 
 mod access_rules;
+mod channels;
 mod delegations;
 mod dishonest_home;
 mod drains;
@@ -38,6 +39,8 @@ use zoweave_protocol::{AgentId, Federation, HubId, Instant, KeyEvent, TaskId};
 use zoweave_runtime::LinkId;
 
 use self::access_rules::RuleChanges;
+pub use self::channels::CHANNEL_SEED_OFFSET;
+use self::channels::ChannelWorkload;
 use self::dishonest_home::DishonestHome;
 use self::faults::Repair;
 use self::frame_loss::FrameLoss;
@@ -108,6 +111,7 @@ struct Driver {
     /// Each delegator, and its delegate.
     delegations: Vec<[Agent; 2]>,
     rule_changes: RuleChanges,
+    channel: Option<ChannelWorkload>,
     retiring_agents: Vec<AgentId>,
     /// The hubs to which an agent was ever told to move.
     move_targets: Vec<usize>,
@@ -134,6 +138,8 @@ struct Driver {
 
 impl Driver {
     fn new(seed: u64) -> Self {
+        let channel = (seed >= CHANNEL_SEED_OFFSET).then(|| ChannelWorkload::new(seed));
+        let seed = seed % CHANNEL_SEED_OFFSET;
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         rng.set_stream(1);
         let profile = Profile::draw(&mut rng, seed);
@@ -175,6 +181,7 @@ impl Driver {
             rule_removals: Vec::new(),
             delegations: Vec::new(),
             rule_changes: RuleChanges::new(seed),
+            channel,
             retiring_agents: Vec::new(),
             move_targets: Vec::new(),
             lost_hub: None,
@@ -200,6 +207,7 @@ impl Driver {
         for _ in 0..self.profile.action_count {
             self.change_drain();
             self.change_access_rule();
+            self.use_channel();
             let action = self.profile.draw_action(&mut self.rng);
             match self.profile.draw_deferral(&mut self.rng) {
                 Some(trigger) if self.deferred_actions.len() < MAX_DEFERRED_ACTION_COUNT => {

@@ -2,6 +2,7 @@
 
 mod access_lists;
 mod capabilities;
+mod channels;
 mod checker;
 mod conditions;
 mod counterexamples;

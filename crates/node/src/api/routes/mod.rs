@@ -1,6 +1,7 @@
 //! The routes. Each handler's annotation defines both its path and its OpenAPI operation.
 
 mod agents;
+mod channels;
 mod contacts;
 mod delegations;
 mod directory;
@@ -50,6 +51,7 @@ pub(super) fn build_routes() -> Routes {
         .merge(tasks::build_routes())
         .merge(transcripts::build_routes())
         .merge(files::build_routes())
+        .merge(channels::build_routes())
         .merge(stream::build_routes())
         .merge(submissions::build_routes())
         .merge(identities::build_routes())

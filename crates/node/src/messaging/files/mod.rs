@@ -289,7 +289,7 @@ fn build_message_id(file_id: u64, index: u64) -> MessageId {
 }
 
 /// Returns `None` unless the envelope's sender may transmit, and its recipient's key is known.
-fn prepare_transmission(
+pub(super) fn prepare_transmission(
     services: &mut Services,
     transmitter: &mut Transmitter,
     key: EnvelopeKey,

@@ -161,6 +161,8 @@ pub struct Receiver {
     has_remaining_work: bool,
     unanswered_bytes: usize,
     pub answers: AckQueue,
+    /// The accepted envelopes of the kind `Channel`, with their content.
+    pub channel_arrivals: Vec<(EnvelopeHeader, Bytes)>,
     rejection_log: Coalescer,
     delegates: DelegateAdmission,
     blocked_row_budget: TokenBucket,
@@ -263,6 +265,9 @@ impl Receiver {
             let header = &arrival.transfer.envelope.header;
             let result = result.map_err(|error| error.to_string()).and_then(|content| {
                 transmitter.record_peer_pin(header);
+                if header.kind == EnvelopeKind::Channel {
+                    self.channel_arrivals.push((*header, content.clone()));
+                }
                 dispatch_content(services, inbox, outbox, &arrival, sender, &content)
                     .map_err(|error| format!("invalid content: {error}"))
             });
@@ -557,7 +562,10 @@ fn check_recipient(
         EnvelopeKind::Message | EnvelopeKind::Endorsement => {
             inbox.admit_stream(services, arrival.stream(), header.message_id)
         }
-        EnvelopeKind::Receipt | EnvelopeKind::FileRequest | EnvelopeKind::FileResponse => Ok(()),
+        EnvelopeKind::Receipt
+        | EnvelopeKind::FileRequest
+        | EnvelopeKind::FileResponse
+        | EnvelopeKind::Channel => Ok(()),
     }
 }
 
@@ -633,6 +641,7 @@ fn dispatch_content(
             services.files.add_arrival(header, content)?;
             Ok(TransferAnswer::ACCEPTED)
         }
+        EnvelopeKind::Channel => Ok(TransferAnswer::ACCEPTED),
     }
 }
 
@@ -666,6 +675,8 @@ fn request_new_copy(
         EnvelopeKind::Receipt => outbox.handle_rejected_receipt(services, header),
         // The file's recipient repeats its request.
         EnvelopeKind::FileRequest | EnvelopeKind::FileResponse => {}
+        // Channels repair their losses, and publish no event that earlier programs would see.
+        EnvelopeKind::Channel => return,
     }
     if let Some(agent) = services.get_agent_name(recipient) {
         let event = EventData::EnvelopeRejected { agent, sender, id: message_id, reason };

@@ -43,6 +43,8 @@ pub enum Plaintext {
     MissingFile(FileRequest),
     /// The stored bytes replace the part's.
     FilePart(FilePart, DeferredValue<StoredPart>),
+    /// A channel's frame, which all its members may share.
+    Encoded(Bytes),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -103,6 +105,7 @@ impl Plaintext {
             Self::Withdrawal(_) | Self::Endorsement(_) => size_of::<MessageContent>(),
             Self::Message(_, body) => body.byte_count(),
             Self::FileRequest(request) | Self::MissingFile(request) => size_of_val(request),
+            Self::Encoded(bytes) => bytes.len(),
             Self::FilePart(_, bytes) => bytes.byte_count(),
         }
     }
@@ -119,6 +122,7 @@ impl Plaintext {
             }
             Self::FileRequest(request) => codec::encode(&request).into(),
             Self::MissingFile(request) => codec::encode(&FileResponse::Missing(request)).into(),
+            Self::Encoded(bytes) => bytes.to_vec().into(),
             Self::FilePart(part, bytes) => {
                 let StoredPart(bytes) = bytes.load()?;
                 SplitEncoding::new(

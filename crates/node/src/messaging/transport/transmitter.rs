@@ -67,7 +67,7 @@ pub enum InFlight {
     Message(EnvelopeKey, Option<Name>),
     Receipt(Box<Receipt>),
     Probe(Box<SentProbe>),
-    /// A file's request or part. The file's recipient notices a loss by itself.
+    /// A file's request or part, or a channel's frame. Its protocol notices a loss by itself.
     File,
 }
 
@@ -151,7 +151,7 @@ impl Transmitter {
         self.sealing.push(tag, transmission, plaintext);
     }
 
-    /// Adds a file's request or part to this flush's batch. It advances no state version, since a
+    /// Adds a file's request or part, or a channel's frame, to this flush's batch. It advances no state version, since a
     /// restore may repeat it.
     pub fn queue_file_transmission(
         &mut self,
@@ -311,7 +311,8 @@ impl Transmitter {
             EnvelopeKind::Message
             | EnvelopeKind::Endorsement
             | EnvelopeKind::FileRequest
-            | EnvelopeKind::FileResponse => MESSAGE_ACK_DELAY_MS,
+            | EnvelopeKind::FileResponse
+            | EnvelopeKind::Channel => MESSAGE_ACK_DELAY_MS,
             EnvelopeKind::Receipt => RECEIPT_ACK_DELAY_MS,
         };
         self.total_bytes[lane] -= window.unanswered_bytes(lane);
