@@ -122,6 +122,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [workers](workers.md) | One poll for many agents, retries, suspended tasks, children, and the times of a message |
 | [client-replicas](client-replicas.md) | How clients find the active replica |
 | [large-payloads](large-payloads.md) | Sending 16 MiB without delaying small messages |
+| [channels](channels.md) | One order for a group, without trust in its owner or in hubs |
 | [delegation](delegation.md) | Chains that the key log revokes, and sub-agents that leave nothing behind |
 | [files](files.md) | A file of any size as one message |
 | [other-workloads](other-workloads.md) | Workloads other than steady 1 KiB messages |

@@ -55,6 +55,8 @@ The check of waiting mail exempts a message whose record an emergency rotation o
 before that rotation (`RevokedEndorsement`). A watermark no longer makes an entry incomplete, so it explains a failure
 only if the sender has recovered too (`RepetitionBelowWatermark`).
 
+A channel's checks have one exemption, `UnnoticedRestoreOfChannel`: its owner is unprotected, or one of its agents may have lost a key event (bug 4.9). It applies to the whole run.
+
 No task may change over 2 s after its deadline, and none may be open beyond it at a run's end.
 
 The [scenarios](../docs/simulator.md#scenarios) cover what the known bugs needed and no seed did. Their first failures were

@@ -22,7 +22,7 @@ class Model:
         self.client = client
         self.address = address
 
-    async def call_tool(self, name: str, **arguments: object) -> Any:
+    async def call_tool(self, name: str, /, **arguments: object) -> Any:
         result = await self.client.call_tool(name, arguments, TIMEOUT)
         assert not result.is_error, result.content
         return result.structured_content
@@ -73,6 +73,8 @@ def bob(bob_node: Node) -> Iterator[Driver]:
 
 async def test_tools_reach_no_key_and_no_other_agent(model: Model) -> None:
     assert {tool.name for tool in (await model.client.list_tools()).tools} == {
+        *("list_channels", "create_channel", "change_channel_members"),
+        *("post_to_channel", "read_channel"),
         *("get_own_identity", "list_contacts", "search_directory", "verify_peer"),
         *("send_message", "get_message_outcome", "send_request"),
         *("read_inbox", "read_message", "acknowledge_messages", "reply_to_message"),

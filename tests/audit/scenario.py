@@ -11,6 +11,7 @@ from random import Random
 
 import aiohttp
 
+from audit.experiments.channels import post_under_faults
 from audit.experiments.delegation import revoke_and_restore
 from audit.experiments.overload import overload_recipient
 from audit.experiments.resend import measure_resend_delay
@@ -224,6 +225,7 @@ async def _run_replicas_scenario(federation: Federation, options: Options) -> No
     """Inject faults that leave each node one current replica, and then the loss of all."""
     environment, duration_s = federation.environment, options.duration_s
     async with asyncio.TaskGroup() as task_group:
+        task_group.create_task(post_under_faults(environment, Random(options.seed)))
         load = Load(federation, task_group, options.seed, options.message_rate)
         context = Context(federation, load, Random(options.seed))
         for node in federation.nodes:

@@ -48,6 +48,18 @@ async def run_command(
             return list(
                 map(records.describe_send, await asyncio.gather(*sends, return_exceptions=True))
             )
+        case "create_channel":
+            return (await agent.create_channel("room", members=[command["to"]])).address
+        case "use_channel":
+            channel = await agent.join_channel(command["channel"])
+            for text in command["texts"]:
+                records.print_record("posted", await channel.post(text))
+            reader = channel.follow_posts(command["after"])
+            posts = [await anext(reader) for _ in range(command["count"])]
+            return [[post.index, post.author, post.payload] for post in posts]
+        case "remove_member":
+            channel = await agent.join_channel(command["channel"])
+            await channel.change_members(remove=[command["to"]])
         case "send_file":
             options = records.build_send_options({"ttl_ms": 600_000} | command)
             await agent.send_file(command["to"], command["path"], **options)

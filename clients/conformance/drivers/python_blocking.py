@@ -45,6 +45,18 @@ def run_command(client: zoweave.Client, agent: zoweave.Agent, command: dict[str,
             options = records.build_send_options(command)
             sends = [agent.start_send(command["to"], payload, **options) for payload in payloads]
             return [records.describe_send(send.exception()) for send in sends]
+        case "create_channel":
+            return (agent.create_channel("room", members=[command["to"]])).address
+        case "use_channel":
+            channel = agent.join_channel(command["channel"])
+            for text in command["texts"]:
+                records.print_record("posted", channel.post(text))
+            reader = channel.follow_posts(command["after"])
+            posts = [next(reader) for _ in range(command["count"])]
+            return [[post.index, post.author, post.payload] for post in posts]
+        case "remove_member":
+            channel = agent.join_channel(command["channel"])
+            channel.change_members(remove=[command["to"]])
         case "send_file":
             options = records.build_send_options({"ttl_ms": 600_000} | command)
             agent.send_file(command["to"], command["path"], **options)

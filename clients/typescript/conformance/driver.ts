@@ -31,6 +31,9 @@ type Command =
       max_attempts: number;
     }
   | { command: "resume" }
+  | { command: "create_channel"; to: string }
+  | { command: "use_channel"; channel: string; texts: string[]; after: number; count: number }
+  | { command: "remove_member"; channel: string; to: string }
   | { command: "send"; to: string; payloads: Payload[]; key: string | null; ttl_ms: number }
   | { command: "request"; to: string; payloads: Payload[]; key?: string; ttl_ms?: number }
   | { command: "send_file"; to: string; path: string; key?: string }
@@ -90,6 +93,19 @@ async function runCommand(command: Command): Promise<unknown> {
       );
       return Promise.all(sends.map((send) => send.then(() => "delivered", describeError)));
     }
+    case "create_channel":
+      return (await agent.createChannel("room", { members: [command.to] })).address;
+    case "use_channel": {
+      const [channel, posts] = [await agent.joinChannel(command.channel), [] as unknown[]];
+      for (const text of command.texts) printRecord("posted", await channel.post(text));
+      if (command.count === 0) return posts;
+      for await (const { index, author, payload } of channel.followPosts(command.after)) {
+        if (posts.push([index, author, payload]) === command.count) break;
+      }
+      return posts;
+    }
+    case "remove_member":
+      return (await agent.joinChannel(command.channel)).changeMembers({ remove: [command.to] });
     case "send_file":
       await agent.sendFile(command.to, command.path, { idempotencyKey: command.key });
       return "delivered";

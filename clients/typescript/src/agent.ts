@@ -1,5 +1,6 @@
 /** Acting as one agent: messages, requests, tasks and handlers. */
 
+import { Channel, type ChannelOptions } from "./channel.js";
 import { Consumer, type ConsumerOptions } from "./consumer.js";
 import { ApiError, ReplyTimeoutError, throwAsSubmitted } from "./errors.js";
 import { submitFile, uploadFile } from "./files.js";
@@ -83,6 +84,16 @@ export class Agent {
   /** Returns a payload for one message, reply or task, which must follow within an hour. */
   uploadFile(path: string, { name }: { name?: string } = {}): Promise<FileInfo> {
     return uploadFile(this.#sender.transport, this.name, path, name);
+  }
+
+  /** Creates a channel that this agent owns. An existing one is returned unchanged. */
+  createChannel(name: string, options: ChannelOptions = {}): Promise<Channel> {
+    return Channel.create(this.#sender.transport, this.name, name, options);
+  }
+
+  /** Waits until the owner of `OWNER/NAME` has admitted this agent, or throws `not_member`. */
+  joinChannel(address: string): Promise<Channel> {
+    return Channel.join(this.#sender.transport, this.name, address);
   }
 
   /** Waits until a submitted message is delivered. Throws `DeliveryError` if it fails. */

@@ -23,7 +23,9 @@ export class ApiError extends ZoweaveError {
   ) {
     super(`${message} (${code})`);
     this.isTransient = ["backpressure", "not_active", "unavailable", "timeout"].includes(code);
-    this.mayHaveBeenApplied = ["unavailable", "timeout", "internal"].includes(code);
+    this.mayHaveBeenApplied = ["unavailable", "timeout", "outcome_unknown", "internal"].includes(
+      code,
+    );
   }
 
   /** @internal */

@@ -1,6 +1,15 @@
 /** Client of a Zoweave node: sealed, exactly-once messages and tasks between agents. */
 
 export type { Agent } from "./agent.js";
+export type {
+  Channel,
+  ChannelInfo,
+  ChannelOptions,
+  MembershipChange,
+  Post,
+  PostOptions,
+  PostPage,
+} from "./channel.js";
 export { Client, type ClientOptions, type ClientServeOptions } from "./client.js";
 export type { Delegation, SubAgent } from "./delegation.js";
 export {

@@ -83,19 +83,22 @@ export class Transport {
   }
 
   /** Repeats an idempotent request until it succeeds, fails permanently or is aborted. */
-  async retryRequest<T>(
-    method: string,
-    path: string,
-    body?: object,
-    signal?: AbortSignal,
-  ): Promise<T> {
+  retryRequest<T>(method: string, path: string, body?: object, signal?: AbortSignal): Promise<T> {
+    const sendRequest = () => this.sendRequest<T>(method, path, body, signal);
+    const isLookup = path.startsWith("/v1/agents/");
+    return this.#repeatCall(isLookup ? () => this.#runLookup(sendRequest) : sendRequest, signal);
+  }
+
+  /** As `retryRequest`, for a call whose long wait must not delay the other calls. */
+  retryPoll<T>(method: string, path: string, signal?: AbortSignal): Promise<T> {
+    return this.#repeatCall(() => this.sendRequest<T>(method, path, undefined, signal), signal);
+  }
+
+  async #repeatCall<T>(call: () => Promise<T>, signal?: AbortSignal): Promise<T> {
     const backoff = new Backoff();
     for (;;) {
       try {
-        const sendRequest = () => this.sendRequest<T>(method, path, body, signal);
-        return await (path.startsWith("/v1/agents/")
-          ? this.#runLookup(sendRequest)
-          : sendRequest());
+        return await call();
       } catch (error) {
         signal?.throwIfAborted();
         if (!(error instanceof ZoweaveError && error.isTransient)) throw error;

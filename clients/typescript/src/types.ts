@@ -158,7 +158,7 @@ export interface Message {
   saveTo(path: string, options?: SaveOptions): Promise<void>;
 }
 
-interface PayloadJson {
+export interface PayloadJson {
   text?: string;
   json?: unknown;
   base64?: string;
@@ -353,7 +353,7 @@ export function decodeQueue(fields: QueueJson): QueueInfo {
   };
 }
 
-function decodePayload({ text, json, base64, file }: PayloadJson): unknown {
+export function decodePayload({ text, json, base64, file }: PayloadJson): unknown {
   if (file) return new FileInfo(file.name, file.size_bytes, file.sha256);
   return base64 === undefined ? (text ?? json) : Buffer.from(base64, "base64");
 }

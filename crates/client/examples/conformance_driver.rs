@@ -79,6 +79,19 @@ enum Command {
         to: Address,
         count: usize,
     },
+    CreateChannel {
+        to: Address,
+    },
+    UseChannel {
+        channel: ChannelAddress,
+        texts: Vec<String>,
+        after: u64,
+        count: usize,
+    },
+    RemoveMember {
+        channel: ChannelAddress,
+        to: Address,
+    },
     CancelMessages {},
     ListQueues {},
     ListDeadLetters {},
@@ -158,6 +171,26 @@ async fn run_command(agent: &Agent, command: Command) -> Result<Value> {
             let handle_message = move |message| handle_message(client.clone(), message);
             *SERVER.lock().await =
                 Some(builder.on_message(handle_message).on_task(handle_task).start());
+        }
+        Command::CreateChannel { to } => {
+            let request = CreateChannelRequest::new(zoweave_client::generate_name(), vec![to]);
+            return Ok(json!(agent.create_channel(&request).await?.address()));
+        }
+        Command::UseChannel { channel, texts, after, count } => {
+            let channel = agent.join_channel(channel).await?;
+            for text in texts {
+                print_record("posted", json!(channel.post(PostRequest::new(text)).await?.index));
+            }
+            let (mut stream, mut posts) = (channel.follow_posts(after), Vec::new());
+            while posts.len() < count {
+                let post = stream.receive_post().await?;
+                posts.push(json!([post.index, post.author, post.payload.as_text()]));
+            }
+            return Ok(posts.into());
+        }
+        Command::RemoveMember { channel, to } => {
+            let change = MembershipChange { remove: vec![to], ..Default::default() };
+            agent.join_channel(channel).await?.change_members(&change).await?;
         }
         Command::Resume {} => RESUMED.add_permits(1),
         Command::Send { to, payloads, key, ttl_ms } => {

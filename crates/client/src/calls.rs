@@ -429,7 +429,7 @@ impl Client {
         self.get(&format!("{path}?{query}")).await
     }
 
-    async fn get_all_pages<T: DeserializeOwned>(
+    pub(crate) async fn get_all_pages<T: DeserializeOwned>(
         &self,
         path: &str,
         agent: Option<&Name>,

@@ -109,7 +109,10 @@ impl Error {
             Self::Api(error) => {
                 matches!(
                     error.code,
-                    ErrorCode::Unavailable | ErrorCode::Timeout | ErrorCode::Internal
+                    ErrorCode::Unavailable
+                        | ErrorCode::Timeout
+                        | ErrorCode::OutcomeUnknown
+                        | ErrorCode::Internal
                 )
             }
             Self::Failed(failure) => failure.may_have_been_processed,

@@ -4,6 +4,7 @@ mod agent;
 mod batcher;
 mod call_stream;
 mod calls;
+mod channels;
 mod connector;
 mod consumer;
 mod delegations;
@@ -27,6 +28,7 @@ mod writer;
 
 pub use agent::Agent;
 pub use calls::to_milliseconds;
+pub use channels::{Channel, PostStream};
 pub use consumer::{Consumer, ConsumerOptions, Delivery};
 pub use error::{Error, Result, RetryLater};
 pub use events::{EventConnection, EventStream};

@@ -7,6 +7,7 @@ from typing import Any
 from audit.checks import (
     acceptance,
     alerts,
+    channels,
     delivery,
     duplicity,
     events,
@@ -143,6 +144,8 @@ MUTATIONS: dict[Check, Mutation] = {
     ),
     delivery.check_delegations: set_fields(actual=[]),
     delivery.check_outcome_finality: set_fields(state="pending"),
+    channels.check_channel_order: set_fields(posts=[]),
+    channels.check_channel_removals: set_fields(result="posted"),
     delivery.check_outcome_deadlines: set_fields(state="pending"),
     delivery.check_outbox_durability: fail_outcome("sender_restored"),
     delivery.check_message_survival: fail_outcome("outcome_unknown"),

@@ -2,6 +2,7 @@
 
 from ._agent import AsyncAgent
 from ._blocking import Agent, Client, Server, SubAgent, Task
+from ._channel import AsyncChannel, Channel, ChannelOptions, Post, PostOptions, PostPage
 from ._client import AsyncClient
 from ._delegation import AsyncSubAgent, Delegation
 from ._errors import (
@@ -37,10 +38,13 @@ __all__ = [
     "Agent",
     "ApiError",
     "AsyncAgent",
+    "AsyncChannel",
     "AsyncClient",
     "AsyncServer",
     "AsyncSubAgent",
     "AsyncTask",
+    "Channel",
+    "ChannelOptions",
     "Client",
     "ClosedError",
     "DeadLetter",
@@ -53,6 +57,9 @@ __all__ = [
     "NodeConnectionError",
     "Notice",
     "PendingMessage",
+    "Post",
+    "PostOptions",
+    "PostPage",
     "QueueInfo",
     "RetryLaterError",
     "SendOptions",

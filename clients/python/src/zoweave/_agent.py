@@ -9,6 +9,7 @@ from functools import partial
 from typing import Unpack, cast
 from urllib.parse import quote
 
+from ._channel import AsyncChannel, ChannelOptions
 from ._consumer import Consumer
 from ._errors import ApiError, mark_as_submitted
 from ._files import submit_file, upload_file
@@ -155,6 +156,14 @@ class AsyncAgent:
             raise ApiError("invalid_request", f"{index = } is not an unsigned 64-bit integer")
         details = await self._sender.take_over_task(task_id.strip().lower(), request_send_id)
         return AsyncTask._from_details(self._sender, details, index)
+
+    async def create_channel(self, name: str, **options: Unpack[ChannelOptions]) -> AsyncChannel:
+        """Creates a channel that this agent owns. An existing one is returned unchanged."""
+        return await AsyncChannel._create(self._sender.transport, self.name, name, options)
+
+    async def join_channel(self, address: str) -> AsyncChannel:
+        """Waits until the owner of OWNER/NAME has admitted this agent, or raises not_member."""
+        return await AsyncChannel._join(self._sender.transport, self.name, address)
 
     async def list_queues(self) -> list[QueueInfo]:
         """Returns the backlog of this agent's queues, the one with the oldest message first."""

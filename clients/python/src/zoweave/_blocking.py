@@ -13,6 +13,7 @@ from functools import partial
 from typing import Any, Self, Unpack
 
 from ._agent import AsyncAgent
+from ._channel import Channel, ChannelOptions
 from ._client import AsyncClient
 from ._delegation import AsyncSubAgent, Delegation
 from ._errors import ClosedError
@@ -168,6 +169,13 @@ class Agent:
     ) -> Task:
         call = self._agent.resume_task(task_id, index=index, request_send_id=request_send_id)
         return Task(self._thread, self._thread.run_coroutine(call))
+
+    def create_channel(self, name: str, **options: Unpack[ChannelOptions]) -> Channel:
+        channel = self._thread.run_coroutine(self._agent.create_channel(name, **options))
+        return Channel(self._thread, channel)
+
+    def join_channel(self, address: str) -> Channel:
+        return Channel(self._thread, self._thread.run_coroutine(self._agent.join_channel(address)))
 
     def list_dead_letters(self, limit: int = 1000) -> list[DeadLetter]:
         return self._thread.run_coroutine(self._agent.list_dead_letters(limit))

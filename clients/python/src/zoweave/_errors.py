@@ -25,7 +25,12 @@ class ApiError(ZoweaveError):
         super().__init__(f"{message} ({code})")
         self.code = code
         self.is_transient = code in ("backpressure", "not_active", "unavailable", "timeout")
-        self.may_have_been_applied = code in ("unavailable", "timeout", "internal")
+        self.may_have_been_applied = code in (
+            "unavailable",
+            "timeout",
+            "outcome_unknown",
+            "internal",
+        )
 
     @classmethod
     def from_json(cls, fields: JsonObject) -> Self:

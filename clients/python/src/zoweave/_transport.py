@@ -72,10 +72,19 @@ class Transport:
 
     async def retry_request(self, method: str, path: str, body: JsonObject | None = None) -> Any:
         """Repeats an idempotent request until it succeeds or fails permanently."""
+        return await self._repeat_request(method, path, body, path.startswith("/v1/agents/"))
+
+    async def retry_poll(self, method: str, path: str) -> Any:
+        """As retry_request, for a call whose long wait must not delay the other calls."""
+        return await self._repeat_request(method, path, None, False)
+
+    async def _repeat_request(
+        self, method: str, path: str, body: JsonObject | None, is_lookup: bool
+    ) -> Any:
         backoff = Backoff()
         while True:
             try:
-                async with self._lookups if path.startswith("/v1/agents/") else nullcontext():
+                async with self._lookups if is_lookup else nullcontext():
                     return await self.send_request(method, path, body)
             except ZoweaveError as error:
                 if not error.is_transient:

@@ -4,6 +4,7 @@ mod a2a;
 mod agent;
 mod backlog;
 mod backup;
+mod channel;
 mod completions;
 mod connection;
 mod contact;
@@ -76,6 +77,8 @@ enum Command {
     Resolve(resolve::ResolveCommand),
     /// Find agents, and manage aliases and the allow and block lists
     Contact(WithNode<contact::ContactCommand>),
+    /// Create channels, in which all members read the same posts in the same order
+    Channel(WithNode<channel::ChannelCommand>),
     /// Let agents act for an organization or another agent
     Delegation(WithNode<delegation::DelegationCommand>),
     /// Connect unmodified A2A clients and agents through the federation
@@ -140,6 +143,9 @@ impl Command {
                 command.run(node.create_client()?, output).await?
             }
             Self::Task(WithNode { command, node }) => {
+                command.run(node.create_client()?, output).await?
+            }
+            Self::Channel(WithNode { command, node }) => {
                 command.run(node.create_client()?, output).await?
             }
             Self::Delegation(WithNode { command, node }) => {

@@ -107,8 +107,18 @@ pub fn print_message_line(
 ) -> Result<()> {
     let task = message.task.map(|task| format!(" task {}", task.id)).unwrap_or_default();
     let state = message.task_state().map(|state| format!(" {state}")).unwrap_or_default();
-    let payload = &message.payload;
-    let text = match payload.as_text() {
+    let text = format_payload(&message.payload, is_payload_saved);
+    let delegators = super::delegation::format_delegators(&message.delegators);
+    let delegators = delegators.map(|list| format!(" for {list}")).unwrap_or_default();
+    output.print(
+        message,
+        format_args!("{}{delegators}{task}{state}: {text}", message.sender_address()),
+    )
+}
+
+/// Returns one line.
+pub fn format_payload(payload: &Payload, is_payload_saved: bool) -> String {
+    match payload.as_text() {
         Some(text) if payload.format != PayloadFormat::Binary => escape_text(text),
         _ if let Some(FileInfo { name, size_bytes, sha256 }) = payload.to_file() => {
             format!("(a file of {size_bytes} bytes with sha256 {sha256}) {}", escape_text(&name))
@@ -120,11 +130,5 @@ pub fn print_message_line(
             let encoded = BASE64_STANDARD.encode(&payload.bytes);
             format!("({} bytes of binary data) base64:{encoded}", payload.bytes.len())
         }
-    };
-    let delegators = super::delegation::format_delegators(&message.delegators);
-    let delegators = delegators.map(|list| format!(" for {list}")).unwrap_or_default();
-    output.print(
-        message,
-        format_args!("{}{delegators}{task}{state}: {text}", message.sender_address()),
-    )
+    }
 }

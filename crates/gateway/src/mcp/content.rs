@@ -48,7 +48,10 @@ pub(super) fn is_last_part(message: &ReceivedMessage, offset: usize) -> bool {
 }
 
 /// Returns the encoding, the part that starts at `offset`, and the offset of its end.
-fn extract_part(payload: &Payload, offset: usize) -> (&'static str, Option<String>, usize) {
+pub(super) fn extract_part(
+    payload: &Payload,
+    offset: usize,
+) -> (&'static str, Option<String>, usize) {
     let start = offset.min(payload.bytes.len());
     let end = payload.bytes.len().min(start + PART_BYTES);
     match payload.as_text() {

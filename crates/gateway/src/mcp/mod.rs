@@ -3,6 +3,7 @@
 //! No tool takes an agent's name, and none reaches keys, tokens, aliases or access rules. Whatever a
 //! peer wrote appears only as a string in a field whose name starts with `untrusted_`.
 
+mod channels;
 mod claims;
 mod content;
 mod directory;
@@ -102,6 +103,7 @@ pub async fn serve_stdio(
         tools: McpServer::list_peer_tools()
             + McpServer::list_message_tools()
             + McpServer::list_task_tools()
+            + McpServer::list_channel_tools()
             + file_directory.as_ref().map(|_| McpServer::list_file_tools()).unwrap_or_default(),
         file_directory,
     };
