@@ -124,6 +124,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [large-payloads](large-payloads.md) | Sending 16 MiB without delaying small messages |
 | [channels](channels.md) | One order for a group, without trust in its owner or in hubs |
 | [delegation](delegation.md) | Chains that the key log revokes, and sub-agents that leave nothing behind |
+| [organizations-review](organizations-review.md) | What a dishonest delegate, channel owner and member achieved |
 | [files](files.md) | A file of any size as one message |
 | [other-workloads](other-workloads.md) | Workloads other than steady 1 KiB messages |
 | [sparse-links](sparse-links.md) | What 2,000 nearly idle links cost a hub |

@@ -113,7 +113,7 @@ Independent models read these in the code, or saw them once. None has a test.
 
 ## Sub-agents
 
-Hubs keep each retired sub-agent's log for ever, and peers its pin for 12 hours. Nothing retires one that a restore has lost ([delegation.md](delegation.md#sub-agents)). No independent review has covered delegation yet.
+Hubs keep each retired sub-agent's log for ever, and peers its pin for 12 hours. Nothing retires one that a restore has lost ([delegation.md](delegation.md#sub-agents)). [The review](organizations-review.md) lists what is open.
 
 ## Other misses
 

@@ -24,6 +24,9 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [70.4](70.4-retry-matches-expired-import.md) A retry with a reused key fails on the imported claim of an expired message
 - [72.8](72.8-small-files-exceed-quota.md) Files of up to 256 KiB exceed `file_quota`
 - [73.6](73.6-stopped-node-depends-on-session-log.md) A stopped node recovers if a majority is wiped faster than it copies the session log
+- [87.4](87.4-former-key-ends-delegations.md) A former signing key can end an agent's delegations
+- [87.5](87.5-mail-waits-for-lost-sub-agent.md) Mail for a sub-agent that a restore has lost waits until it expires
+- [87.6](87.6-sub-agents-use-up-the-share.md) Retired sub-agents use up their invitation's share for ever
 
 ## Partly fixed
 
@@ -401,3 +404,6 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [73.3](73.3-thief-learns-of-other-agents-mail.md) A thief of one agent learns which other agents have mail
 - [73.4](73.4-forged-attachment-is-resumed.md) An honest primary resumes a forged attachment
 - [83.1](83.1-cold-start-under-acting-primary.md) An agent at an acting primary gets no notice after a cold start
+- [87.1](87.1-delegate-splices-its-chain.md) A delegate can replace, add and omit the links above its own
+- [87.2](87.2-forged-link-delays-delegates.md) A stranger's forged link delays the lookup of a delegator
+- [87.3](87.3-sub-agent-evades-access-rules.md) A sub-agent accepts the senders that its parent blocks

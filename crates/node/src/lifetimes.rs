@@ -45,10 +45,10 @@ enum Stage {
 }
 
 impl Lifetimes {
-    pub fn start(context: &Context, identity: &Identity) -> Self {
+    pub fn start(context: &mut Context, identity: &Identity) -> Self {
         let mut lifetimes = Self::default();
         for (&id, lifetime) in identity.keys.lifetimes() {
-            lifetimes.children.entry(lifetime.parent).or_default().insert(id);
+            lifetimes.add_child(context, identity, lifetime.parent, id);
             lifetimes.checks.set(id, context.io.now.monotonic + RECEIPT_DELAY);
         }
         lifetimes
@@ -77,7 +77,7 @@ impl Lifetimes {
         let Event::AgentKeysAdded { agent } = *event else { return };
         let (Some(controller), now) = (identity.keys.get(agent), context.io.now) else { return };
         if let Some(lifetime) = identity.keys.lifetimes().get(&agent) {
-            self.children.entry(lifetime.parent).or_default().insert(agent);
+            self.add_child(context, identity, lifetime.parent, agent);
             self.checks.set(agent, now.monotonic);
         }
         let Some(children) = self.children.get(&agent) else { return };
@@ -128,6 +128,7 @@ impl Lifetimes {
             if self.children[&parent].is_empty() {
                 self.children.swap_remove(&parent);
             }
+            context.access_rules.parents.swap_remove(identity.keys[*id].name());
             self.stages.swap_remove(id);
             self.checks.cancel(id);
         }
@@ -138,6 +139,20 @@ impl Lifetimes {
     pub fn next_timeout(&self) -> Option<Instant> {
         let removal_time = (!self.removable_agents.is_empty()).then_some(self.next_removal_time);
         self.checks.next().into_iter().chain(removal_time).min()
+    }
+
+    fn add_child(
+        &mut self,
+        context: &mut Context,
+        identity: &Identity,
+        parent: AgentId,
+        id: AgentId,
+    ) {
+        self.children.entry(parent).or_default().insert(id);
+        if let Some(parent) = identity.keys.get(parent) {
+            let name = identity.keys[id].name().clone();
+            context.access_rules.parents.insert(name, parent.name().clone());
+        }
     }
 
     /// Returns the delay until the next check, or `None` once the sub-agent can be removed.

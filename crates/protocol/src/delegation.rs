@@ -54,7 +54,7 @@ pub enum DelegationError {
     Cycle { agent: AgentId },
     #[error("the delegation by {delegator} expired at {expires_at}")]
     Expired { delegator: AgentId, expires_at: Timestamp },
-    #[error("{delegator} did not sign its delegation")]
+    #[error("{delegator} did not sign its delegation as a link of this chain")]
     InvalidSignature { delegator: AgentId },
     #[error("{delegator} has revoked its delegation")]
     Revoked { delegator: AgentId },
@@ -73,25 +73,32 @@ impl Revocation {
 }
 
 impl Delegation {
-    /// `secret` controls the log of the agent `name`, which ends at `state`.
+    /// `secret` controls the log of the agent `name`, which ends at `state`. The delegation is valid
+    /// only in front of `parent_chain`, so its delegate can neither replace nor omit a link of that.
     pub fn sign(
         secret: &RotationSecret,
         name: &str,
         state: &KeyState,
         delegate: AgentId,
         expires_at: Timestamp,
+        parent_chain: Option<&DelegationChain>,
     ) -> Self {
         let KeyState { agent: delegator, home_hub, tip, .. } = *state;
         let key = secret.derive_rotation_key(name, tip.sequence_number + 1);
-        let signature =
-            key.sign(Domain::Delegation, &(delegator, home_hub, tip, delegate, expires_at));
+        let parent_signature = parent_chain.and_then(|chain| chain.get_signature(0));
+        let value = (delegator, home_hub, tip, delegate, expires_at, parent_signature);
+        let signature = key.sign(Domain::Delegation, &value);
         Self { delegator, home_hub, tip, delegate, expires_at, key: key.public_key(), signature }
     }
 
-    /// Does not show that `key` is the delegator's: see [`Self::matches_state`].
-    pub fn verify_signature(&self) -> Result<(), DelegationError> {
+    /// `parent_signature` is that of the chain's next link. A valid signature does not show that `key`
+    /// is the delegator's: see [`Self::matches_state`].
+    pub fn verify_signature(
+        &self,
+        parent_signature: Option<Signature>,
+    ) -> Result<(), DelegationError> {
         let Self { delegator, home_hub, tip, delegate, expires_at, key, signature } = *self;
-        let value = (delegator, home_hub, tip, delegate, expires_at);
+        let value = (delegator, home_hub, tip, delegate, expires_at, parent_signature);
         let is_valid = key.verify(Domain::Delegation, &value, &signature);
         is_valid.then_some(()).ok_or(DelegationError::InvalidSignature { delegator })
     }
@@ -118,6 +125,11 @@ impl DelegationChain {
     /// The first names the agent that presents the chain, and the last is the root delegator's.
     pub fn links(&self) -> &[Delegation] {
         &self.0
+    }
+
+    /// Returns `None` if `index` is beyond the root delegator's link.
+    pub fn get_signature(&self, index: usize) -> Option<Signature> {
+        self.0.get(index).map(|link| link.signature)
     }
 
     pub fn list_delegators(&self) -> Vec<AgentId> {
@@ -207,7 +219,7 @@ mod tests {
         let links = indexes.windows(2).map(|pair| {
             let (secret, delegate) = (RotationSecret::from_bytes(SECRET), build_state(pair[0]));
             let (name, state) = (pair[1].to_string(), build_state(pair[1]));
-            Delegation::sign(&secret, &name, &state, delegate.agent, Timestamp(10))
+            Delegation::sign(&secret, &name, &state, delegate.agent, Timestamp(10), None)
         });
         DelegationChain(Arc::new(links.collect()))
     }
@@ -233,7 +245,8 @@ mod tests {
     #[test]
     fn signature_covers_each_field() {
         let link = build_chain(&[0, 1]).links()[0].clone();
-        assert_eq!(link.verify_signature(), Ok(()));
+        assert_eq!(link.verify_signature(None), Ok(()));
+        assert!(link.verify_signature(Some(link.signature)).is_err());
         assert!(link.matches_state(&build_state(1)));
         for changed in [
             Delegation { delegator: AgentId::MAX, ..link.clone() },
@@ -242,7 +255,7 @@ mod tests {
             Delegation { delegate: AgentId::MAX, ..link.clone() },
             Delegation { expires_at: Timestamp(11), ..link.clone() },
         ] {
-            assert!(changed.verify_signature().is_err(), "{changed:?}");
+            assert!(changed.verify_signature(None).is_err(), "{changed:?}");
         }
     }
 

@@ -36,8 +36,9 @@ impl Issuer {
         delegate: AgentId,
         expires_at: Timestamp,
     ) -> Result<DelegationChain, ApiError> {
-        let link = Delegation::sign(&self.secret, &self.name, &self.state, delegate, expires_at);
-        let chain = DelegationChain::new(link, self.chain.as_ref());
+        let Self { secret, name, state, chain, .. } = self;
+        let link = Delegation::sign(secret, name, state, delegate, expires_at, chain.as_ref());
+        let chain = DelegationChain::new(link, chain.as_ref());
         chain.check_structure(delegate).map_err(build_chain_error)?;
         Ok(chain)
     }
@@ -134,8 +135,8 @@ impl Services<'_, '_> {
         let parse_chain = |text: &str| {
             let chain: DelegationChain = text.parse()?;
             chain.check_structure(id)?;
-            for link in chain.links() {
-                link.verify_signature()?;
+            for (index, link) in chain.links().iter().enumerate() {
+                link.verify_signature(chain.get_signature(index + 1))?;
                 link.check_expiry(now)?;
             }
             Ok(chain)

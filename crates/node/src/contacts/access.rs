@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use zoweave_client::types::{Access, AccessRule, Address, ApiError, ErrorCode, ListQuery, Page};
+use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::{AgentId, Digest, HubId, Name};
 use zoweave_runtime::{Store, Table};
 
@@ -23,6 +24,8 @@ pub(crate) struct AccessRules {
     rules: BTreeMap<Selector, Access>,
     /// For each provisional block in `rules`, the stored rule with its selector.
     shadowed_rules: BTreeMap<Selector, Option<Access>>,
+    /// By sub-agent, its parent, whose rules it inherits. A token could otherwise evade its agent's rules.
+    pub parents: HashMap<Name, Name>,
     /// Whether any rule of this process has been [`Access::AllowDelegates`].
     may_allow_delegates: bool,
     /// Withholds all messages while the node reads the list of a new key, which may have lost blocks.
@@ -44,6 +47,7 @@ impl AccessRules {
                 .any(|(_, (_, access))| *access == Access::AllowDelegates),
             rules: rows.into_iter().map(|(_, rule)| rule).collect(),
             shadowed_rules: BTreeMap::new(),
+            parents: HashMap::default(),
             is_awaiting_list: false,
             unverified_token: None,
             is_call_restricted: false,
@@ -88,7 +92,7 @@ impl AccessRules {
             Some(stored) => *stored,
             None => self.rules.get(selector).copied(),
         };
-        !is_blocked(recipient, sender, delegators, get_stored)
+        !is_blocked(self.iter_lineage(recipient), sender, delegators, get_stored)
     }
 
     /// Whether a hub's list may block `sender`, whose messages must then neither be offered nor fail.
@@ -101,7 +105,12 @@ impl AccessRules {
         let get_rule = |selector: &Selector| self.rules.get(selector).copied();
         self.is_awaiting_list
             || (self.has_provisional_blocks()
-                && is_blocked(recipient, sender, delegators, get_rule))
+                && is_blocked(self.iter_lineage(recipient), sender, delegators, get_rule))
+    }
+
+    /// Yields `agent`, and then its ancestors.
+    fn iter_lineage<'a>(&'a self, agent: &'a Name) -> impl Iterator<Item = &'a Name> + Clone {
+        std::iter::successors(Some(agent), |&agent| self.parents.get(agent))
     }
 
     /// Sets the rule for `selector`, or removes it if `access` is `None`.
@@ -146,14 +155,16 @@ impl AccessRules {
 }
 
 /// A rule that names the sender or a delegator precedes the defaults, and among those a block wins.
-fn is_blocked(
-    recipient: &Name,
+fn is_blocked<'a>(
+    recipients: impl Iterator<Item = &'a Name> + Clone,
     sender: AgentId,
     delegators: &[AgentId],
     get_rule: impl Fn(&Selector) -> Option<Access>,
 ) -> bool {
-    let find_rule =
-        |party| get_rule(&(Some(recipient.clone()), party)).or_else(|| get_rule(&(None, party)));
+    let find_rule = |party| {
+        let mut agents = recipients.clone().cloned().map(Some).chain([None]);
+        agents.find_map(|agent| get_rule(&(agent, party)))
+    };
     let mut access = find_rule(Some(sender));
     for &delegator in delegators {
         match find_rule(Some(delegator)) {
@@ -224,7 +235,8 @@ mod tests {
             let get_rule =
                 |(_, party): &Selector| rules[parties.iter().position(|other| other == party)?];
             let delegators = [1, 2].map(|index| parties[index].unwrap());
-            let actual = is_blocked(&"bob".parse().unwrap(), SENDER, &delegators, get_rule);
+            let actual =
+                is_blocked([&"bob".parse().unwrap()].into_iter(), SENDER, &delegators, get_rule);
             assert_eq!(actual, expected, "{rules:?}");
         }
     }

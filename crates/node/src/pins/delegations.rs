@@ -9,14 +9,14 @@ use zoweave_protocol::collections::{Cache, HashMap, HashSet};
 use zoweave_protocol::delegation::{Delegation, DelegationChain, DelegationError, Revocation};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::notice::{ExpectedNotice, check_notice_age};
-use zoweave_protocol::{AgentId, Instant, KeyState, RotationReason, Tip};
+use zoweave_protocol::{AgentId, Instant, KeyState, RotationReason, Signature, Tip};
 use zoweave_runtime::Timers;
 use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::{Peer, Pins, table};
 use crate::{Context, Event};
 
-/// A link takes 240 bytes, so a full cache takes about 10 MiB.
+/// An entry takes 305 bytes, so a full cache takes about 12 MiB.
 const LINK_CACHE_CAPACITY: usize = 32_768;
 const DELEGATOR_CACHE_CAPACITY: usize = 16_384;
 const EVICTION_INTERVAL: Duration = Duration::from_hours(1);
@@ -34,8 +34,8 @@ pub enum ChainError {
 }
 
 pub(super) struct DelegationCache {
-    /// The links whose signature and key are verified.
-    authentic_links: Cache<Delegation, ()>,
+    /// The links whose signature and key are verified, each with the signature of its next link.
+    authentic_links: Cache<Delegation, Option<Signature>>,
     summaries: Cache<AgentId, LogSummary>,
     /// By delegator, the agents whose checks wait for it.
     waiters: HashMap<AgentId, HashSet<AgentId>>,
@@ -70,8 +70,8 @@ impl Pins {
         chain.check_structure(agent)?;
         let mut result = Ok(());
         // The lookups of all links run together, and any invalid link decides.
-        for link in chain.links() {
-            match self.check_link(context, agent, link) {
+        for index in 0..chain.links().len() {
+            match self.check_link(context, agent, chain, index) {
                 Err(ChainError::Invalid(error)) => return Err(error.into()),
                 Err(error) if result != Err(ChainError::Stalled) => result = Err(error),
                 _ => {}
@@ -80,21 +80,28 @@ impl Pins {
         result
     }
 
-    /// Checks one link of the chain that `agent` presents.
+    /// Checks the link at `index` of the chain that `agent` presents.
     pub fn check_link(
         &mut self,
         context: &mut Context,
         agent: AgentId,
-        link: &Delegation,
+        chain: &DelegationChain,
+        index: usize,
     ) -> Result<(), ChainError> {
-        let result = self.verify_link(context, link);
+        let link = &chain.links()[index];
+        let result = self.verify_link(context, link, chain.get_signature(index + 1));
         if result == Err(ChainError::Pending) {
             self.delegations.waiters.entry(link.delegator).or_default().insert(agent);
         }
         result
     }
 
-    fn verify_link(&mut self, context: &mut Context, link: &Delegation) -> Result<(), ChainError> {
+    fn verify_link(
+        &mut self,
+        context: &mut Context,
+        link: &Delegation,
+        parent_signature: Option<Signature>,
+    ) -> Result<(), ChainError> {
         let delegator = link.delegator;
         link.check_expiry(context.io.clock.steady_time())?;
         if self.is_duplicitous(delegator) || self.is_retired(context, delegator) {
@@ -103,18 +110,18 @@ impl Pins {
         let pinned_tip = self.table.get_tip(&context.io.store, delegator);
         let Some(tip) = pinned_tip.filter(|tip| tip.sequence_number >= link.tip.sequence_number)
         else {
-            link.verify_signature()?;
+            link.verify_signature(parent_signature)?;
             return Err(self.fetch_delegator(context, link));
         };
-        if self.delegations.authentic_links.get(link).is_none() {
+        if self.delegations.authentic_links.get(link) != Some(&parent_signature) {
             let event = table::get_event(&context.io.store, delegator, link.tip.sequence_number);
             if !event
                 .is_some_and(|event| link.matches_state(&KeyState::from_verified_event(&event)))
             {
                 return Err(DelegationError::InvalidSignature { delegator }.into());
             }
-            link.verify_signature()?;
-            self.delegations.authentic_links.insert(link.clone(), ());
+            link.verify_signature(parent_signature)?;
+            self.delegations.authentic_links.insert(link.clone(), parent_signature);
         }
         if !mutation::is_removed(Rule::ChainChecksRevocations) {
             self.check_later_events(context, link, tip)?;

@@ -61,8 +61,9 @@ pub(super) enum LookupKind {
     Notice(HubId),
     /// As `Notice`, from any hub, because the last known home hub has left the federation.
     Search,
-    /// A valid notice for this tip, in place of an envelope's outdated one.
-    Renewal(Tip),
+    /// A valid notice for this tip, in place of an envelope's outdated one. The hub is part of the key,
+    /// since a stranger's chain can name a wrong one for another's delegator.
+    Renewal(Tip, HubId),
     /// A log that contains this tip, from any member of the group.
     Log(Tip),
     /// The whole log again, since a pinned event lacks its statement.
@@ -194,7 +195,7 @@ impl Pins {
 
     pub(super) fn fetch_renewal(&mut self, context: &Context, expected: ExpectedNotice) -> bool {
         let ExpectedNotice { agent, tip, home } = expected;
-        self.start_lookup_unless_failed(context, (agent, LookupKind::Renewal(tip)), home)
+        self.start_lookup_unless_failed(context, (agent, LookupKind::Renewal(tip, home)), home)
     }
 
     pub(super) fn fetch_statements(
@@ -229,7 +230,7 @@ impl Pins {
             LookupKind::Notice(_) => (QueryMode::AwaitNotice, pinned_tip),
             LookupKind::Log(_) => (QueryMode::Log { member: home }, pinned_tip),
             LookupKind::Search
-            | LookupKind::Renewal(_)
+            | LookupKind::Renewal(..)
             | LookupKind::Report(_, Report::Identity) => (QueryMode::Notice, pinned_tip),
             // Pushed events have no receipts, which an exported log needs.
             LookupKind::Report(_, Report::Log) | LookupKind::Statements => {
@@ -280,7 +281,9 @@ impl Pins {
     fn handle_answer(&mut self, context: &mut Context, mut exchange: Exchange, answer: Answer) {
         let key @ (agent, kind) = exchange.key;
         let initiator = match kind {
-            LookupKind::Log(_) | LookupKind::Renewal(_) | LookupKind::Statements => Initiator::Peer,
+            LookupKind::Log(_) | LookupKind::Renewal(..) | LookupKind::Statements => {
+                Initiator::Peer
+            }
             _ => Initiator::Node,
         };
         let Ok(outcome) =
@@ -426,7 +429,7 @@ impl Pins {
             (LookupKind::Report(_, report), _) => {
                 return self.finish_report(context, key, report, result);
             }
-            (LookupKind::Renewal(_) | LookupKind::Statements, _) => true,
+            (LookupKind::Renewal(..) | LookupKind::Statements, _) => true,
             // A fresh notice ends the lookup at once. A hub that serves an old one is asked slowly.
             (_, LookupResult::Noticed(notice)) => {
                 let renewal_age = context.config.settings.max_notice_age() / 2;
@@ -503,7 +506,7 @@ impl Pins {
                 matches!(result, LookupResult::Status(AnswerStatus::Unknown))
             }
             // A caller that asks again has found the result unusable.
-            LookupKind::Renewal(_) => {
+            LookupKind::Renewal(..) => {
                 if let LookupResult::Noticed(notice) = result {
                     self.resolver.renewed_notices.insert(agent, notice);
                 }

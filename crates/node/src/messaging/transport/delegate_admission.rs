@@ -70,8 +70,8 @@ fn check_allowed_links(
         return Some(false);
     }
     let length = (1..delegators.len()).find(is_allowed).unwrap_or(delegators.len());
-    let mut links = chain.links()[..length].iter().rev();
-    match links.try_for_each(|link| services.pins.check_link(services.context, sender, link)) {
+    let check_link = |index| services.pins.check_link(services.context, sender, chain, index);
+    match (0..length).rev().try_for_each(check_link) {
         Err(ChainError::Pending) => None,
         result => Some(result.is_ok()),
     }

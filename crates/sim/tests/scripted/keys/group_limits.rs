@@ -6,7 +6,7 @@ use zoweave_protocol::wire::GroupFrame;
 use zoweave_protocol::wire::group::{AgentUpdate, GroupBody, GroupReply};
 use zoweave_protocol::wire::lookup::{AnswerStatus, SubmissionOutcome};
 use zoweave_protocol::{Frame, RotationSecret};
-use zoweave_sim::{FrameAction, Host, StopKind};
+use zoweave_sim::{FrameAction, Host, Options, Simulation, StopKind};
 
 use super::support::*;
 
@@ -163,4 +163,28 @@ fn group_gets_notices_after_a_flood_that_only_its_home_hub_has_space_for() {
     let is_noticed =
         matches!(status, AnswerStatus::Noticed(notice) if notice.tip.sequence_number == 1);
     assert!(is_noticed, "bug 7.14: the group gets no notice");
+}
+
+#[test]
+#[should_panic(expected = "bug 87.6: the agent is not attached after 200 sub-agents")]
+fn retired_sub_agents_release_their_invitations_share() {
+    for sub_agent_count in [1, 200] {
+        let options = Options { hub_count: 2, node_hubs: vec![0], ..Options::default() };
+        let mut simulation = Simulation::new(options);
+        simulation.hub_config_mut(0).quotas.group_bytes.0 = 32 << 10;
+        simulation.disk_mut(Host::Hub(0)).use_real_store(0, 2 << 20);
+        simulation.start_stopped_hosts();
+        let alice = simulation.create_agent(0, "alice");
+        for index in 0..sub_agent_count {
+            simulation.submit_sub_agent(&alice, &format!("child{index}"), 20 * SECOND);
+        }
+        simulation.run_for(900 * SECOND);
+
+        let agent = simulation.create_agent(0, "later");
+
+        assert!(
+            simulation.get_agent_info(&agent).witnessed,
+            "bug 87.6: the agent is not attached after {sub_agent_count} sub-agents"
+        );
+    }
 }

@@ -1,5 +1,7 @@
 //! Alice acts for an organization on node 2 and hub 2, and writes to bob.
 
+mod dishonest_parties;
+
 use zoweave_client::types::{
     Access, AccessRule, AgentState, CardRequest, Listing, RotateRequest, SearchRequest,
     SearchResponse,
@@ -9,7 +11,8 @@ use zoweave_protocol::delegation::{Delegation, DelegationChain, Revocation};
 use zoweave_protocol::settings::SettingOverrides;
 use zoweave_protocol::wire::{BroadcastFrame, LookupFrame};
 use zoweave_protocol::{
-    Domain, KeyEvent, KeyState, RotationReason, RotationSecret, Settings, SigningKey, Statement,
+    Domain, KeyEvent, KeyState, RotationReason, RotationSecret, Settings, Signature, SigningKey,
+    Statement,
 };
 use zoweave_sim::{Backup, ConsumerMode, StopKind};
 
@@ -94,8 +97,8 @@ impl Deployment {
         let state = KeyState::from_verified_event(&self.read_organization_log()[0]);
         let KeyState { agent: delegator, home_hub, tip, .. } = state;
         let (delegate, expires_at) = (self.alice.id, self.simulation.wall_time() + DAY);
-        let signature =
-            key.sign(Domain::Delegation, &(delegator, home_hub, tip, delegate, expires_at));
+        let value = (delegator, home_hub, tip, delegate, expires_at, None::<Signature>);
+        let signature = key.sign(Domain::Delegation, &value);
         let key = key.public_key();
         let link = Delegation { delegator, home_hub, tip, delegate, expires_at, key, signature };
         self.simulation.set_chain(&self.alice, Some(DelegationChain::new(link, None).to_string()));
@@ -404,5 +407,21 @@ fn revocation_fails_a_task_at_the_next_update_of_the_delegate() {
     for agent in [&alice, &bob] {
         assert!(simulation.get_task(agent, task, SETTLE_TIME).unwrap().state.is_terminal());
     }
+    simulation.check_promises().unwrap();
+}
+
+/// P4 rests on the sender's own expiry here, since the recipient cannot report the claim as unprocessed.
+#[test]
+fn withheld_claim_with_an_ended_chain_fails_at_its_expiry() {
+    let Deployment { mut simulation, organization, alice, bob } = Deployment::start();
+    let ttl = Duration::from_secs(20);
+    simulation.set_consumer_mode(1, ConsumerMode::Hold);
+    let message = send_with_ttl(&mut simulation, &alice, &bob, ttl);
+    simulation.run_for(SETTLE_TIME);
+    simulation.revoke_delegation(&organization, &alice);
+    simulation.restart_host(BOB_NODE, StopKind::Kill);
+    simulation.run_for(ttl + Duration::from_secs(2));
+    let failure = simulation.get_result(message).unwrap().as_ref().unwrap().failure.unwrap();
+    assert_eq!((failure.reason, failure.may_have_been_processed), (FailureReason::Expired, true));
     simulation.check_promises().unwrap();
 }

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 
 use zoweave_client::types::{
-    AgentInfo, AgentState, CardRequest, Listing, OpenTaskRequest, QueueInfo, RotateRequest,
-    TaskInfo,
+    Access, AccessRule, AgentInfo, AgentState, CardRequest, Listing, OpenTaskRequest, QueueInfo,
+    RotateRequest, TaskInfo,
 };
 use zoweave_node::Reply;
-use zoweave_node::command::{DirectoryCommand, IdentityCommand, LifetimeCommand, TasksCommand};
+use zoweave_node::command::{
+    ContactsCommand, DirectoryCommand, IdentityCommand, LifetimeCommand, TasksCommand,
+};
 use zoweave_node::keyring::KeyringStorage;
 use zoweave_sim::{ConsumerMode, StopKind};
 
@@ -186,4 +188,87 @@ fn generations_of_sub_agents_leave_no_row() {
         row_counts.push(count_rows_by_table(&mut simulation));
     }
     assert_eq!(row_counts[1], row_counts[2]);
+}
+
+#[test]
+fn rules_of_an_agent_apply_to_its_sub_agents() {
+    let (mut simulation, alice, bob) = start_pair();
+    let stranger = simulation.create_agent(1, "stranger");
+    let child = simulation.create_sub_agent(&alice, "child", 100 * LIFETIME);
+    let grandchild = simulation.create_sub_agent(&child, "grandchild", 100 * LIFETIME);
+    let set_rule = |simulation: &mut Simulation, agent: &Agent, sender: Option<&Agent>, access| {
+        let (agent, sender) = (Some(agent.name.clone()), sender.map(|agent| agent.address.clone()));
+        let rule = AccessRule { agent, sender, access: Some(access) };
+        simulation.call_node::<AccessRule>(0, ContactsCommand::SetAccessRule(rule));
+    };
+    set_rule(&mut simulation, &alice, None, Access::Block);
+    set_rule(&mut simulation, &alice, Some(&bob), Access::Allow);
+    for _ in 0..2 {
+        for recipient in [&child, &grandchild] {
+            let message = simulation.send_message(&stranger, recipient, "refused");
+            assert_failed(&mut simulation, message, FailureReason::Blocked, false);
+            let message = simulation.send_message(&bob, recipient, "allowed");
+            simulation.assert_delivered(message);
+        }
+        simulation.restart_host(ALICE_NODE, StopKind::Kill);
+    }
+    set_rule(&mut simulation, &child, Some(&bob), Access::Block);
+    let message = simulation.send_message(&bob, &grandchild, "refused");
+    assert_failed(&mut simulation, message, FailureReason::Blocked, false);
+}
+
+#[test]
+fn sub_agent_outlasts_its_parents_move_and_retires_at_the_former_hub() {
+    let (mut simulation, alice, bob) = start_pair();
+    let child = simulation.create_sub_agent(&alice, "child", LIFETIME);
+    crate::identity::moves::move_agent(&mut simulation, &alice, 2);
+    let later_child = simulation.create_sub_agent(&alice, "later-child", LIFETIME);
+    for agent in [&child, &later_child] {
+        for (sender, recipient) in [(agent, &bob), (&bob, agent)] {
+            let message = simulation.send_message(sender, recipient, "hello");
+            simulation.assert_delivered(message);
+        }
+    }
+    simulation.restart_host(ALICE_NODE, StopKind::Kill);
+    simulation.run_for(LIFETIME + REMOVAL_TIME);
+    assert_retired_at_hub(&mut simulation, &child);
+    assert_removed(&mut simulation, &child);
+    assert_removed(&mut simulation, &later_child);
+    simulation.check_promises().unwrap();
+}
+
+#[test]
+fn standby_takes_over_sub_agents_and_retires_them() {
+    let mut simulation = Simulation::new(Options { node_hubs: vec![0, 1], ..Options::default() });
+    simulation.add_standby(0);
+    simulation.start_stopped_hosts();
+    simulation.wait_for_replicas();
+    let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
+    let child = simulation.create_sub_agent(&alice, "child", LIFETIME);
+    simulation.wipe_replica(0);
+    simulation.run_for(Duration::from_secs(5));
+    let grandchild = simulation.create_sub_agent(&child, "grandchild", LIFETIME);
+    for (sender, recipient) in [(&grandchild, &bob), (&bob, &child)] {
+        let message = simulation.send_message(sender, recipient, "hello");
+        simulation.assert_delivered(message);
+    }
+    simulation.run_for(LIFETIME + REMOVAL_TIME);
+    for agent in [&child, &grandchild] {
+        assert_retired_at_hub(&mut simulation, agent);
+        assert_removed(&mut simulation, agent);
+    }
+    simulation.check_promises().unwrap();
+}
+
+#[test]
+#[should_panic(expected = "bug 87.5: the message waits")]
+fn message_to_a_lost_sub_agent_fails_after_its_lifetime() {
+    let (mut simulation, alice, bob) = start_pair();
+    let backup = simulation.take_backup(ALICE_NODE);
+    let lost = simulation.create_sub_agent(&alice, "lost", LIFETIME);
+    simulation.restore_host(ALICE_NODE, &backup);
+    simulation.run_for(LIFETIME + REMOVAL_TIME);
+    let message = simulation.send_message(&bob, &lost, "too late");
+    simulation.run_for(LIFETIME);
+    assert!(simulation.get_result(message).is_some(), "bug 87.5: the message waits");
 }
