@@ -36,6 +36,7 @@ in how many seeds each did. Narrowing them failed none of seeds 0 to 1,999.
 | A home hub's old tip before its failback; a restored voter | Unchanged | Not counted |
 | The final exchange is repeated without limit | At most five times, and only if each failed message's own sender or recipient recovered late. | `RecoveryAfterHealing` |
 | An agent that no store has any more | The driver creates it again, and all checks apply ([41.1](bugs/41.1-checker-expects-erased-agent.md)). | `AgentLostByAllStores` |
+| Delegation runs restarted all consumers, and gave mail for sub-agents 60 s | Deleted. A claim whose chain may have ended must finish once the chain is removed. Only pending mail for a sub-agent that a restore lost is dropped. | `MailForLostSubAgent` |
 | The driver ends a `conflict` | Unchanged: an operator must. | |
 | Any expired update without a logged answer | Unchanged | `UnloggedExpiryOfUpdate` |
 | Pins are lost in a restore; a revoked key that was claimed before | Unchanged: P2 allows both. | |

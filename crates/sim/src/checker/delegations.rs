@@ -103,7 +103,7 @@ impl Check<'_> for DelegationCheck {
 }
 
 /// Whether a chain of `agent` can have ended in `records`.
-pub(super) fn may_have_ended_chain(model: &Model, records: &[Record], agent: AgentId) -> bool {
+pub(crate) fn may_have_ended_chain(model: &Model, records: &[Record], agent: AgentId) -> bool {
     let mut check = DelegationCheck::default();
     for record in records {
         if let Observation::Delegation(fact) = record.observation {

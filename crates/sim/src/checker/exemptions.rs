@@ -22,6 +22,8 @@ pub enum Exemption {
     StallAfterLostKeyEvent,
     /// A retired agent never logs in, so a group that has lost it withholds it.
     StallAfterLostRetirement,
+    /// Bug 87.5: mail for a sub-agent that a restore has lost waits until its expiry.
+    MailForLostSubAgent,
     /// Bugs 4.5, 4.6 and 4.9: all signers of a tip have lost it.
     TipLostByAllSigners,
     /// A dishonest home hub has used two restored cosigners.

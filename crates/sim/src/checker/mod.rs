@@ -30,6 +30,7 @@ use zoweave_hub::has_stored_registration;
 use zoweave_node::read_stored_keys;
 use zoweave_protocol::{AgentId, Federation, Instant, Settings};
 
+pub(crate) use self::delegations::may_have_ended_chain;
 pub use self::exemptions::{Exemption, ExemptionCounts};
 pub(crate) use self::model::Model;
 use crate::history::Record;

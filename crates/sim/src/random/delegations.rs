@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use zoweave_client::types::{DelegationInfo, SendRequest};
+use zoweave_client::types::DelegationInfo;
 use zoweave_node::command::IdentityCommand;
 
 use super::Driver;
-use crate::{Agent, MessageRequest};
+use crate::Agent;
+
+pub(super) const SUB_AGENT_PREFIX: &str = "sub-agent";
 
 impl Driver {
     /// Half of the delegations expire during the run.
@@ -35,17 +37,12 @@ impl Driver {
     pub(super) fn spawn_sub_agent(&mut self) {
         let [peer, parent] = self.choose_pair();
         let ttl = Duration::from_secs(self.choose_item(&[1, 3, 20, 200]));
-        let name = format!("sub-agent{}", self.simulation.history().records().len());
+        let name = format!("{SUB_AGENT_PREFIX}{}", self.simulation.history().records().len());
         let request = self.simulation.submit_sub_agent(&parent, &name, ttl);
         self.run_for_hops(60);
         if let Some(agent) = self.simulation.take_sub_agent(&parent, request, ttl) {
             self.send_messages(&[agent.clone(), peer.clone()], 2);
-            // No node retires a sub-agent that a restore has lost, so only the expiry ends its mail.
-            let request = SendRequest {
-                ttl_ms: Some(60_000),
-                ..SendRequest::new(agent.address.clone(), self.format_payload())
-            };
-            self.send_request([peer, agent], MessageRequest::Send(request));
+            self.send_messages(&[peer, agent], 2);
         }
     }
 

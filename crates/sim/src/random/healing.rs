@@ -11,6 +11,7 @@ use zoweave_protocol::wire::lookup::{AnswerStatus, Submission};
 use zoweave_protocol::{AgentId, AlertKind, FailureReason, TaskId};
 
 use super::Driver;
+use super::delegations::SUB_AGENT_PREFIX;
 use super::faults::Repair;
 use super::scenarios::Scenario;
 use crate::checker::{Exemption, Property, ensure};
@@ -67,18 +68,13 @@ impl Driver {
                 self.simulation.submit_command(node, ContactsCommand::SetAccessRule(rule));
             self.simulation.wait_for_reply(request);
         }
-        let has_delegations = self.profile.scenario == Some(Scenario::Delegations);
-        if has_delegations {
-            // A claim that its consumer may have seen is withheld after its chain's end, until that consumer dies.
-            (0..self.simulation.node_count())
-                .for_each(|node| self.simulation.restart_consumer(node));
-        }
-        self.require_within(timeout, Property::Progress, Self::check_outcomes)?;
-        if has_delegations {
+        if self.profile.scenario == Some(Scenario::Delegations) {
+            self.require_within(timeout, Property::Progress, Self::check_unclaimed_outcomes)?;
             self.send_after_notices_expire();
-            self.require_within(timeout, Property::Progress, Self::check_outcomes)?;
+            self.require_within(timeout, Property::Progress, Self::check_unclaimed_outcomes)?;
             self.remove_chains();
         }
+        self.require_within(timeout, Property::Progress, Self::check_outcomes)?;
         if self.has_replicas() {
             self.check_nothing_failed().map_err(|detail| (Property::P4, detail))?;
         }
@@ -309,6 +305,34 @@ impl Driver {
         };
         self.simulation.submit_command(agent.node, command);
         Ok(())
+    }
+
+    /// As [`Self::check_outcomes`], apart from the claims of senders whose chain may have ended. Those are
+    /// withheld, like a blocked sender's, and must finish once the chain is removed.
+    fn check_unclaimed_outcomes(&mut self) -> Result<(), String> {
+        self.check_agents()?;
+        self.forget_lost_sub_agents();
+        for (message, [sender, recipient]) in self.messages.clone() {
+            ensure!(
+                self.simulation.get_result(message).is_some()
+                    || self.simulation.may_withhold_claim(message, &sender, &recipient),
+                "{message:?} is pending"
+            );
+        }
+        Ok(())
+    }
+
+    /// Bug 87.5: nothing retires a sub-agent that a restore has lost, so its mail waits until its expiry.
+    fn forget_lost_sub_agents(&mut self) {
+        for (message, [_, recipient]) in self.messages.clone() {
+            if self.simulation.get_result(message).is_none()
+                && recipient.name.starts_with(SUB_AGENT_PREFIX)
+                && self.simulation.is_lost_sub_agent(&recipient)
+            {
+                self.count_exemption(Exemption::MailForLostSubAgent);
+                self.messages.retain(|(other, _)| *other != message);
+            }
+        }
     }
 
     fn check_outcomes(&mut self) -> Result<(), String> {

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use zoweave_client::types::{AgentInfo, BatchResults, DelegateRequest, DelegationInfo};
 use zoweave_node::command::IdentityCommand;
-use zoweave_node::{Command, Reply};
+use zoweave_node::{Command, Reply, is_sub_agent, read_claims};
 use zoweave_protocol::delegation::{Delegation, DelegationChain};
 use zoweave_runtime::RequestId;
 
 use super::commands::ROUND_WAIT;
+use crate::checker::may_have_ended_chain;
 use crate::history::{DelegationFact, OperatorAction};
-use crate::{Agent, Observation, Simulation};
+use crate::{Agent, Host, MessageIndex, Observation, Simulation};
 
 impl Simulation {
     /// Has `delegator` sign a chain, and sets it as the chain of `delegate`. Returns its text.
@@ -113,6 +114,30 @@ impl Simulation {
             remaining_time: ttl,
         });
         Some(agent)
+    }
+
+    /// Whether `recipient` has claimed `message`, and the chain of `sender` may have ended.
+    pub(crate) fn may_withhold_claim(
+        &mut self,
+        message: MessageIndex,
+        sender: &Agent,
+        recipient: &Agent,
+    ) -> bool {
+        let store = self.take_backup(Host::Node(recipient.node)).snapshot.open_store();
+        read_claims(&store).contains(&(sender.id, self.get_message_id(message)))
+            && may_have_ended_chain(&self.build_model(), self.history().records(), sender.id)
+    }
+
+    /// Whether the node of the sub-agent `agent` was restored, after its creation, from a backup without it.
+    pub(crate) fn is_lost_sub_agent(&self, agent: &Agent) -> bool {
+        let mut later_observations = self.history().observations().skip_while(|observation| {
+            !matches!(observation, Observation::AgentCreated { agent: other } if other.id == agent.id)
+        });
+        later_observations.any(|observation| {
+            matches!(observation, Observation::Restored { host, backup }
+                    if *host == Host::Node(agent.node)
+                        && !is_sub_agent(&backup.snapshot.open_store(), agent.id))
+        })
     }
 
     pub(super) fn record_emergency(&mut self, node: usize, command: &Command) {
