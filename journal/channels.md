@@ -44,11 +44,32 @@ what is consistent, and checks authors in each read. A wrong `head` needs no sig
 A signature has no trusted time. After an emergency rotation, a member cannot tell the author's earlier posts from those of a thief who works with the owner, so all are
 returned as `unverified`. A later post by the same author, under its new key, does vouch for the entries up to its `head`; using that would keep the history verified, and is not built.
 
+## Measurements
+
+[Performance](../docs/performance.md#channels) has the table. Eight cores of a busy machine ran all processes, and messages and posts alternated.
+
+- With 20 members, a post's median was 1.05 to 1.33 times a message's. The p99 of 160 posts was 10 to 58 ms, and a message's 9 to 34 ms; in one run of six it was over twice the message's.
+- A post of 60 kB takes 1.7 to 2.3 times a message's time, since the owner seals it once for each member.
+- The paused node made no run slower in the median. The runs with 1,000 members have only 8 posts each.
+- One asynchronous Python member posted 5,000 in 3.4 s, 500 at a time. A late member read 5,502 posts in 0.65 s.
+
+Round trips between regions were not measured. A post waits for one confirmation and is relayed twice; a message waits for two and is relayed once.
+
+## Not built
+
+- Resuming without the application, and keeping an author's history verified after its emergency rotation.
+- A limit on the rate of one member's posts or requests, files in posts, and one poll for several channels.
+- Evidence of a fork that others can verify. A member only stops, and raises no alert. Both entries are signed, so the evidence exists.
+- Members do not see the membership, and a post does not show its author's delegators.
+
 ## Found by the simulator
 
 The first 2,000 random seeds gave an index twice in three runs. A node that had lost its agent to a clone still held entries that its hub had never confirmed. After its recovery the
 next confirmation covered them, and it published them, although the clone had given their indexes to other posts. Two backups from different lines of restores do the same. The confirmed
 position is therefore stored, and a recovery deletes all that follows it. That costs one more commit per post.
+
+After that fix, 4,000 seeds with a channel broke none of its checks, apart from a few that the exemption for bug 4.9 covers. Two failed other checks, and were not investigated:
+1000000000000341 lost a confirmed access rule, and 1000000000001120 raised `unconfirmed` at a member's node.
 
 ## Found in review
 
