@@ -76,4 +76,7 @@ After that fix, 4,000 seeds with a channel broke none of its checks, apart from 
 - A change of members during the 3 s of a resumption was overwritten by the resumption's older list. It is now refused as `unavailable`.
 - After a restore, `not_member` promised that a post had no effect, although a lost epoch could have it.
 - A probe that waited for an absent member's notice was never counted, so the lookup repeated without end.
+- An independent reader found that an owner could repeat a post. A waiting call signs again with each new head, and the owner controlled both measures by which a member deleted ids: the index and the
+  retention. Members now keep ids by their own clock, and refuse posts that are old enough to repeat a deleted one.
+- It also found an unchecked `home_hub` in posts, a timeout that outlived its author's rotation, and rows without end for strangers with forged chains.
 - A read without a wait ended after the first frame of a long history.

@@ -42,7 +42,7 @@ export interface Post {
   payload: unknown;
   contentType?: string;
   headers: Record<string, string>;
-  /** Members with equal digests have read the same order up to this post. */
+  /** Members with equal digests have read the same order, from their last gap up to here. */
   digest: string;
   /** Earlier posts may be missing: expired, not allowed, unverified or lost in a restore. */
   followsGap: boolean;

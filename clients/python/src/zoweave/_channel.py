@@ -59,7 +59,7 @@ class Post:
     content_type: str | None
     headers: dict[str, str]
     digest: str
-    """Members with equal digests have read the same order up to this post."""
+    """Members with equal digests have read the same order, from their last gap up to here."""
     follows_gap: bool
     """Earlier posts may be missing: expired, not allowed, unverified or lost in a restore."""
 

@@ -166,7 +166,7 @@ pub struct Post {
     pub payload: Payload,
     #[serde(default, skip_serializing_if = "Headers::is_empty")]
     pub headers: Headers,
-    /// Covers this post and all before it. Members with equal digests have read the same order.
+    /// Members with equal digests have read the same order, from their last gap up to this post.
     pub digest: Digest,
     /// Posts may be missing before this one: they are expired, not allowed, unverified or lost in the owner's restore.
     #[serde(default, skip_serializing_if = "is_default")]

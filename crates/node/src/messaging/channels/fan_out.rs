@@ -27,6 +27,8 @@ pub const WINDOW_BYTES: usize = 2 << 20;
 const PROBE_DELAYS: RangeInclusive<Duration> = Duration::from_secs(2)..=Duration::from_secs(30);
 /// These probes take 15 minutes, in which a running member would have sent three requests.
 const MAX_PROBE_COUNT: u32 = 33;
+/// Bounds the rows that strangers with forged chains can cause.
+const MAX_COUNT_WITH_UNVERIFIED: usize = 256;
 
 /// By log number and member, so that a restarted owner can probe its members at once.
 const SUBSCRIBERS: Table<(u64, AgentId), Option<HubId>> =
@@ -67,6 +69,11 @@ impl Subscribers {
         let rows = store.scan_prefix(&SUBSCRIBERS, &log_number, usize::MAX).into_iter();
         let by_agent = rows.map(|((_, agent), hub)| (agent, Subscriber::new(hub))).collect();
         Self { by_agent, last_frame: None }
+    }
+
+    /// Whether an agent whose chain is still being checked may have a row.
+    pub fn may_add_unverified(&self, agent: AgentId) -> bool {
+        self.by_agent.len() < MAX_COUNT_WITH_UNVERIFIED || self.by_agent.contains_key(&agent)
     }
 
     /// Schedules the members that answer. The others have a timer.
@@ -187,7 +194,10 @@ impl Owner {
             let after_index =
                 match self.membership.check_admission(runtime.services, log.key.owner, candidate) {
                     Admission::Member { after_index } => after_index,
-                    Admission::Pending => return runtime.wait_for_agent(member, task),
+                    Admission::Pending => {
+                        subscriber.probe_at.get_or_insert(now + *PROBE_DELAYS.start());
+                        return runtime.wait_for_agent(member, task);
+                    }
                     Admission::Refused => {
                         if runtime.send_or_wait(
                             route,

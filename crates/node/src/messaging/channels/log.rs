@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zoweave_protocol::channel::{ChannelEntry, ChannelId, MAX_HEAD_DISTANCE, Position};
+use zoweave_protocol::channel::{ChannelEntry, ChannelId, MAX_HEAD_DISTANCE, Position, SignedPost};
 use zoweave_protocol::{AgentId, Digest, HubId, MessageId, Name, Timestamp, codec};
 use zoweave_runtime::store::{Account, AccountKind, AdmissionError};
 use zoweave_runtime::{Store, Table};
@@ -14,6 +14,10 @@ use crate::table_ids;
 const MAX_LOG_BYTES: u64 = 1 << 30;
 /// What an entry's link and id take.
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
+/// How long a link outlasts the retention, on this node's clock.
+const LINK_LIFETIME: Duration = Duration::from_hours(24);
+/// An author signs a post again for at most an hour, and its clock may be ahead.
+const REPETITION_PERIOD: Duration = Duration::from_hours(12);
 pub const PRUNING_PAGE_LENGTH: usize = 128;
 
 /// By agent, owner and name.
@@ -48,6 +52,8 @@ pub struct LogRow {
     pub first_index: u64,
     /// The agent has left, or has deleted its channel.
     pub is_deleted: bool,
+    /// A post that was created before this time may repeat one whose id is deleted.
+    forgotten_until: Timestamp,
     first_stored_index: u64,
     first_link_index: u64,
     byte_count: u64,
@@ -61,11 +67,12 @@ pub struct StoredEntry {
     pub entry: ChannelEntry,
 }
 
-/// What a node keeps of the last [`MAX_HEAD_DISTANCE`] entries, whatever the retention.
+/// What a node keeps of an entry for [`LINK_LIFETIME`] longer, and always of the last [`MAX_HEAD_DISTANCE`].
 #[derive(Serialize, Deserialize)]
 struct Link {
     digest: Digest,
     appended_at: Timestamp,
+    stored_at: Timestamp,
     /// With the entry, if this copy has got that.
     byte_count: u64,
     post_id: Option<(AgentId, MessageId)>,
@@ -106,6 +113,7 @@ impl Log {
             fork_index: None,
             first_index: 0,
             is_deleted: false,
+            forgotten_until: Timestamp(0),
             first_stored_index: 0,
             first_link_index: 0,
             byte_count: 0,
@@ -149,6 +157,11 @@ impl Log {
         self.write_row(store);
     }
 
+    /// Whether the post is so old that it may repeat one whose id is deleted.
+    pub fn is_forgotten(&self, post: &SignedPost) -> bool {
+        post.header.created_at < self.row.forgotten_until
+    }
+
     pub fn has_entries(&self) -> bool {
         self.row.byte_count > 0
     }
@@ -185,35 +198,41 @@ impl Log {
     }
 
     /// `entry` is consistent and beyond the head.
-    pub fn append_entry(&mut self, store: &mut Store, entry: ChannelEntry, digest: Digest) {
+    pub fn append_entry(
+        &mut self,
+        store: &mut Store,
+        entry: ChannelEntry,
+        digest: Digest,
+        now: Timestamp,
+    ) {
         let ChannelEntry { index, previous, appended_at, .. } = entry;
-        self.skip_to(store, previous, appended_at);
+        self.skip_to(store, previous, now);
         let (number, mut post_id, mut is_duplicate) = (self.row.number, None, false);
         if let Some(post) = &entry.post {
             let (author, id) = (post.header.author, post.header.id);
-            is_duplicate = self.find_post(store, author, id).is_some();
+            is_duplicate = self.find_post(store, author, id).is_some() || self.is_forgotten(post);
             if !is_duplicate {
                 store.put(&POST_IDS, &(number, author, id), &(index, post.body.compute_digest()));
                 post_id = Some((author, id));
             }
         }
         let byte_count = codec::compute_encoded_size(&entry) as u64 + ENTRY_OVERHEAD_BYTES;
-        store.put(&LINKS, &(number, index), &Link { digest, appended_at, byte_count, post_id });
+        self.put_link(
+            store,
+            index,
+            &Link { digest, appended_at, stored_at: now, byte_count, post_id },
+        );
         store.put(&ENTRIES, &(number, index), &StoredEntry { digest, is_duplicate, entry });
-        store.charge_account(&self.build_account(), byte_count);
-        self.row.byte_count += byte_count;
         self.row.head = Position { index, digest };
         self.write_row(store);
     }
 
     /// Advances the head over entries that this copy does not get.
-    pub fn skip_to(&mut self, store: &mut Store, position: Position, appended_at: Timestamp) {
+    pub fn skip_to(&mut self, store: &mut Store, position: Position, now: Timestamp) {
         if position.index > self.row.head.index {
             let (digest, byte_count) = (position.digest, ENTRY_OVERHEAD_BYTES);
-            let link = Link { digest, appended_at, byte_count, post_id: None };
-            store.put(&LINKS, &(self.row.number, position.index), &link);
-            store.charge_account(&self.build_account(), byte_count);
-            self.row.byte_count += byte_count;
+            let link = Link { digest, appended_at: now, stored_at: now, byte_count, post_id: None };
+            self.put_link(store, position.index, &link);
             self.row.head = position;
             self.write_row(store);
         }
@@ -279,7 +298,12 @@ impl Log {
         let end_index = end_index.min(self.row.first_stored_index).max(self.row.first_link_index);
         let range = (number, self.row.first_link_index)..(number, end_index);
         for (key @ (_, index), link) in store.scan(&LINKS, range, PRUNING_PAGE_LENGTH) {
+            if keeps_links && now.duration_since(link.stored_at) < retention + LINK_LIFETIME {
+                break;
+            }
             self.delete_link(store, key, &link);
+            self.row.forgotten_until =
+                self.row.forgotten_until.max(link.stored_at + REPETITION_PERIOD);
             self.row.first_link_index = index + 1;
             deleted_count += 1;
         }
@@ -287,6 +311,14 @@ impl Log {
             self.write_row(store);
         }
         deleted_count >= PRUNING_PAGE_LENGTH
+    }
+
+    /// Charges the entry and the link separately, since the link stays longer.
+    fn put_link(&mut self, store: &mut Store, index: u64, link: &Link) {
+        store.put(&LINKS, &(self.row.number, index), link);
+        store.charge_account(&self.build_account(), link.byte_count);
+        store.charge_account(&self.build_account(), ENTRY_OVERHEAD_BYTES);
+        self.row.byte_count += link.byte_count;
     }
 
     fn delete_entry(&mut self, store: &mut Store, index: u64, link: &Link) {
@@ -297,6 +329,7 @@ impl Log {
 
     fn delete_link(&self, store: &mut Store, key: (u64, u64), link: &Link) {
         store.delete(&LINKS, &key);
+        store.release_account(&self.build_account(), ENTRY_OVERHEAD_BYTES);
         if let Some((author, id)) = link.post_id {
             store.delete(&POST_IDS, &(self.row.number, author, id));
         }

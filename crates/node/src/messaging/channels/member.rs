@@ -178,7 +178,7 @@ fn append_entries(
         if entry.index > log.row.head.index {
             let byte_count = codec::compute_encoded_size(&entry);
             log.check_space(store, byte_count).map_err(|_| AppendError::DiskFull)?;
-            log.append_entry(store, entry, digest);
+            log.append_entry(store, entry, digest, now);
         }
     }
     if !is_possible(last.index) || log.has_position(store, last) == Some(false) {

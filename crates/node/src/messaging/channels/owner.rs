@@ -192,6 +192,10 @@ impl Owner {
                         self.subscribers.remove(runtime, log, header.sender);
                         OwnerFrame::Refused
                     }
+                    // The member repeats its request.
+                    Admission::Pending if !self.subscribers.may_add_unverified(header.sender) => {
+                        return;
+                    }
                     _ => {
                         let sync = (last_index, is_request, chain);
                         return self.subscribers.handle_sync(runtime, log, header, sync);
@@ -222,6 +226,8 @@ impl Owner {
         // The envelope has shown that this tip is current.
         let signing_key = (services.pins.get_peer(services.context, header.sender))
             .filter(|peer| (post.header.author, post.header.tip) == (header.sender, peer.tip))
+            // Readers look the author up there.
+            .filter(|peer| post.header.home_hub == peer.home)
             .map(|peer| peer.signing_key);
         let Some(signing_key) = signing_key else { return Submission::Pending };
         if let Some(submission) = Self::find_submission(services.store(), log, &post) {
@@ -278,6 +284,7 @@ impl Owner {
         }
         // Members would take another head for a fork by this owner.
         if post.is_valid_at(log.row.head.index + 1)
+            && !log.is_forgotten(&post)
             && log.has_position(store, post.header.head) == Some(true)
         {
             self.append_entry(runtime, log, Some(post));
@@ -291,7 +298,7 @@ impl Owner {
         let (channel, previous) = (log.key.to_channel(), (log.row.head, attached.fence));
         let signer = (attached.tip, attached.signing_key);
         let (entry, digest) = ChannelEntry::sign(&channel, previous, io.now.wall, post, signer);
-        log.append_entry(&mut io.store, entry, digest);
+        log.append_entry(&mut io.store, entry, digest, io.now.wall);
         self.revision += 1;
     }
 
@@ -330,7 +337,8 @@ impl Owner {
                 break;
             }
             services.context.io.budget.charge(JOB, Cost::of_signatures(1));
-            log.append_entry(services.store_mut(), entry, digest);
+            let now = services.now().wall;
+            log.append_entry(services.store_mut(), entry, digest, now);
             // A member has it, so it was published.
             log.set_confirmed(services.store_mut(), log.row.head);
             self.revision += 1;

@@ -28,8 +28,8 @@ pub const READ_JOB: Job = Job("channel reads");
 pub struct PostVerifier {
     /// The digests of the entries whose post has a valid signature.
     signed_entries: Cache<Digest, ()>,
-    /// By author, since when the check of one of its tips is pending.
-    pending_authors: Cache<AgentId, (Tip, Instant)>,
+    /// Since when the check of each author's tip is pending.
+    pending_tips: Cache<(AgentId, Tip), Instant>,
 }
 
 /// An author's check that has not ended.
@@ -39,7 +39,7 @@ impl Default for PostVerifier {
     fn default() -> Self {
         Self {
             signed_entries: Cache::new(CACHE_CAPACITY),
-            pending_authors: Cache::new(CACHE_CAPACITY),
+            pending_tips: Cache::new(CACHE_CAPACITY),
         }
     }
 }
@@ -47,7 +47,7 @@ impl Default for PostVerifier {
 impl PostVerifier {
     pub fn evict_unused_entries(&mut self, now: Instant) {
         self.signed_entries.evict_unused(now, EVICTION_INTERVAL);
-        self.pending_authors.evict_unused(now, EVICTION_INTERVAL);
+        self.pending_tips.evict_unused(now, EVICTION_INTERVAL);
     }
 
     /// Returns the posts after `after` and up to `last_index`, or `None` if there are none.
@@ -66,7 +66,7 @@ impl PostVerifier {
         let mut follows_gap =
             log.get_entry(store, after).is_some_and(|stored| match &stored.entry.post {
                 Some(post) => !matches!(self.check_post(runtime, log, &stored, post), Ok(None)),
-                None => stored.entry.previous.index > 0,
+                None => after > 1,
             });
         for stored in &entries {
             follows_gap |= stored.entry.previous.index != previous_index;
@@ -121,16 +121,12 @@ impl PostVerifier {
             }
             false => {
                 // This node's own outage says nothing about the author.
-                self.pending_authors.remove(&author);
+                self.pending_tips.remove(&(author, header.tip));
                 runtime.wait_for_agent(author, Task::Log(log.key.clone()));
                 return Err(Pending);
             }
         };
-        let pending = self.pending_authors.get(&author).copied();
-        if result != Err(SignerError::Pending) && pending.is_some_and(|(tip, _)| tip == header.tip)
-        {
-            self.pending_authors.remove(&author);
-        }
+        let pending_since = self.pending_tips.remove(&(author, header.tip));
         match result {
             Ok(_) if self.signed_entries.get(&stored.digest).is_some() => Ok(None),
             Ok(key) => {
@@ -144,8 +140,8 @@ impl PostVerifier {
             Err(SignerError::WrongTip) => Ok(Some(UnverifiedReason::InvalidSignature)),
             Err(SignerError::Revoked) => Ok(Some(UnverifiedReason::RevokedKey)),
             Err(SignerError::Pending) => {
-                let (_, since) = pending.unwrap_or((header.tip, now));
-                self.pending_authors.insert(author, pending.unwrap_or((header.tip, now)));
+                let since = pending_since.unwrap_or(now);
+                self.pending_tips.insert((author, header.tip), since);
                 if now >= since + AUTHOR_TIMEOUT {
                     return Ok(Some(UnverifiedReason::AuthorUnavailable));
                 }

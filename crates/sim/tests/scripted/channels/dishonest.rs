@@ -134,6 +134,52 @@ fn owner_cannot_repeat_a_post() {
 }
 
 #[test]
+fn owner_cannot_repeat_a_post_that_its_author_has_signed_twice() {
+    for delay in [Duration::ZERO, Duration::from_hours(25)] {
+        let (mut room, owner, alice, bob) = start_room();
+        let (alice_key, mut first_entry) = (room.get_first_key(&alice), None);
+        let is_repeating = std::rc::Rc::new(std::cell::Cell::new(false));
+        let is_repeating_now = is_repeating.clone();
+        let channel = ChannelId { owner: owner.id, name: room.address.name.clone() };
+        // Bob gets the post, a skip beyond it, and the post again with the skip as its head.
+        let skip = Position { index: 2 * MAX_HEAD_DISTANCE, digest: Digest::MAX };
+        room.rewrite_frames((&owner, &bob), move |frame| {
+            let ChannelFrame::ToMember {
+                frame: OwnerFrame::Entries { after_index, entries, last, retention_ms, .. },
+                ..
+            } = frame
+            else {
+                return;
+            };
+            *retention_ms = MIN_RETENTION_MS;
+            if let Some(entry) = entries.first() {
+                (first_entry, *last) = (Some(entry.clone()), skip);
+            } else if is_repeating_now.get()
+                && let Some(mut entry) = first_entry.clone()
+            {
+                let SignedPost { header, body, .. } = entry.post.unwrap();
+                let header = PostHeader { head: skip, ..header };
+                entry.post = Some(SignedPost::sign(&channel, header, body, &alice_key));
+                (entry.index, entry.previous) = (skip.index + 1, skip);
+                entry.appended_at = entry.appended_at + 2 * delay + Duration::from_hours(1);
+                *last = Position { index: entry.index, digest: entry.compute_digest(&channel) };
+                (*after_index, *entries) = (skip.index, vec![entry]);
+            }
+        });
+        let index = room.post_text(&alice, "first").unwrap();
+        room.assert_texts(&bob, &["first"]);
+        room.simulation.hosts().for_each(|host| room.simulation.stop_host(host, StopKind::Kill));
+        room.simulation.run_for(delay);
+        room.simulation.start_stopped_hosts();
+        room.simulation.run_for(Duration::from_mins(4));
+        is_repeating.set(true);
+        room.simulation.restart_host(BOB_NODE, StopKind::Kill);
+        let page = room.read_page(&bob, index).unwrap();
+        assert_eq!((page.posts.len(), page.unverified[0].reason), (0, UnverifiedReason::Duplicate));
+    }
+}
+
+#[test]
 fn second_order_is_detected_at_the_first_post_that_names_the_other() {
     let (mut room, owner, alice, bob) = start_room();
     let (owner_key, owner_id) = (room.get_first_key(&owner), owner.id);
@@ -185,7 +231,7 @@ fn unknown_author_delays_a_read_only_once() {
 
 #[test]
 fn member_cannot_post_as_another_or_make_the_owner_seem_forked() {
-    for attack in ["author", "head", "signature", "earlier key", "size"] {
+    for attack in ["author", "hub", "head", "signature", "earlier key", "size"] {
         let (mut room, owner, alice, bob) = start_room();
         let (old_key, old_tip) =
             (room.get_first_key(&alice), room.simulation.get_agent_info(&alice).tip);
@@ -201,6 +247,7 @@ fn member_cannot_post_as_another_or_make_the_owner_seem_forked() {
             let SignedPost { mut header, mut body, .. } = (**post).clone();
             match attack {
                 "author" => header.author = bob_id,
+                "hub" => header.home_hub = HubId::MAX,
                 "head" => header.head.digest = Digest::MAX,
                 "earlier key" => header.tip = old_tip,
                 "size" => body.payload = "x".repeat(MAX_POST_BYTES + 1).into(),
