@@ -24,8 +24,6 @@ use crate::{Context, Event};
 
 /// How long a report for which nothing waits may wait to share a batch.
 const MAX_REPORT_DELAY: Duration = Duration::from_millis(250);
-/// How long the followers that no confirmation needs wait for a batch.
-const MAX_FOLLOWER_DELAY: Duration = Duration::from_secs(1);
 /// With this many unconfirmed batches, further reports merge in memory.
 const MAX_UNCONFIRMED_BATCH_COUNT: usize = 256;
 /// After frequent overdue confirmations, one more follower than needed gets each batch at once for this
@@ -376,7 +374,8 @@ impl Member {
             if !feed.has_unsent_batches(source.log) {
                 return true;
             }
-            let deadline = *feed.send_deadline.get_or_insert(now + MAX_FOLLOWER_DELAY);
+            let delay = feed.select_batch_delay();
+            let deadline = *feed.send_deadline.get_or_insert(now + delay);
             let deadline = deadline.min(overdue_time.unwrap_or(deadline));
             !self.wakeup.poll_deadline(context, deadline) || feed.send_window(context.io, source)
         });

@@ -16,7 +16,7 @@ use super::requests::Purpose;
 use crate::Context;
 
 /// A member is slow if its delay exceeds this, plus `SLOWNESS_FACTOR` times the others'.
-const MIN_SLOW_DELAY: Duration = Duration::from_millis(50);
+pub(super) const MIN_SLOW_DELAY: Duration = Duration::from_millis(50);
 const SLOWNESS_FACTOR: u32 = 5;
 /// A failback has this lower factor for pauses. A catch-up slows the other members, and a home hub that
 /// passed only because of that would hand its group over again within seconds.

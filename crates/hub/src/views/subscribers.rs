@@ -16,12 +16,18 @@ use zoweave_runtime::{Io, LinkId};
 use super::log::SessionLog;
 use super::member::Member;
 use super::requests::build_frame;
+use super::slowness::MIN_SLOW_DELAY;
 use crate::{Context, Reply};
 
 /// Bounds the unacknowledged batches of one feed. At a round trip of 300 ms it carries 80,000 reports a second.
 const WINDOW_BYTES: usize = 4 << 20;
 /// Scheduling alone delays an acknowledgement by this much, so it is not overdue before.
 const MIN_ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(5);
+/// How long the followers that no confirmation needs wait for a batch.
+const MAX_BATCH_DELAY: Duration = Duration::from_secs(1);
+/// The same while a follower's latency varies. Each batch is one sample, and one a second is too few to
+/// tell repeated pauses from a single one within seconds.
+const SAMPLING_BATCH_DELAY: Duration = Duration::from_millis(250);
 
 pub(super) struct Subscriber {
     pub peer: HubId,
@@ -79,6 +85,14 @@ impl Subscriber {
     /// Returns the time after which an acknowledgement is overdue.
     pub fn compute_timeout(&self) -> Duration {
         self.usual_latency.compute_timeout().max(MIN_ACKNOWLEDGEMENT_TIMEOUT)
+    }
+
+    /// Returns how long a batch that no confirmation needs from this follower is withheld.
+    pub fn select_batch_delay(&self) -> Duration {
+        match self.latency.compute_timeout() > self.latency.smoothed() + MIN_SLOW_DELAY {
+            true => SAMPLING_BATCH_DELAY,
+            false => MAX_BATCH_DELAY,
+        }
     }
 
     /// Returns the age of the oldest unacknowledged frame.
