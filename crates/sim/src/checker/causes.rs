@@ -30,7 +30,7 @@ pub(super) struct CauseCheck {
     blocked_pairs: BTreeSet<(AgentId, AgentId)>,
     rejecting_nodes: BTreeSet<usize>,
     loaded_claims: BTreeSet<(AgentId, MessageId)>,
-    /// The tasks that an application has tried to end.
+    /// The tasks that an application has tried to end, or that a node has failed for an ended delegation.
     closed_tasks: BTreeSet<TaskId>,
     /// When each node last stopped other than gracefully.
     crash_indexes: BTreeMap<usize, usize>,
@@ -103,6 +103,12 @@ impl Check<'_> for CauseCheck {
                     "task {} failed as outcome_unknown, but its worker lost no claim",
                     task.id
                 );
+            }
+            // `DelegationCheck` requires a cause for this event.
+            Observation::NodeEvent { event: EventData::Task(ref task), .. }
+                if task.reason == Some(FailureReason::InvalidDelegation) =>
+            {
+                self.closed_tasks.insert(task.id);
             }
             Observation::CancellationRequested { sender, id } => {
                 _ = self.canceled_messages.insert((sender, id))

@@ -96,6 +96,16 @@ impl Check<'_> for DelegationCheck {
                     "{index:?} failed as invalid_delegation, but no delegation has ended"
                 );
             }
+            Observation::NodeEvent { node, event: EventData::Task(ref task) }
+                if task.reason == Some(FailureReason::InvalidDelegation) =>
+            {
+                let agents = model.find_agent(node, &task.agent).into_iter().chain([task.peer]);
+                ensure!(
+                    self.may_have_ended(model, agents.collect(), record.time),
+                    "task {} failed as invalid_delegation, but no delegation has ended",
+                    task.id
+                );
+            }
             _ => {}
         }
         Ok(())
