@@ -187,8 +187,9 @@ impl Services<'_, '_> {
             context.io.clock.get_reference_time().into_iter().fold(context.io.now.wall, Ord::min);
         let (max_age, mut has_old_notice) = (context.config.settings.notice_ttl / 2, false);
         let is_unreachable = self.links.get_home_standby_link(hub).is_none();
+        let stored_time = context.io.store.get(&NOTICE_TIMES, &hub);
         let may_have_expired = is_unreachable
-            && (context.io.store.get(&NOTICE_TIMES, &hub))
+            && stored_time
                 .is_some_and(|time| time + context.config.settings.max_notice_age() <= now);
         for agent in self.links.list_group_agents(hub).map(|id| self.get_agent(id)) {
             match agent.get_attached() {
@@ -203,7 +204,10 @@ impl Services<'_, '_> {
             }
         }
         if has_old_notice {
-            return Some(Cause::OldNotices);
+            // An acting primary can lack the notices that the node had before its start.
+            return stored_time
+                .is_none_or(|time| time + max_age <= now)
+                .then_some(Cause::OldNotices);
         }
         is_unreachable.then_some(Cause::Unreachable)
     }

@@ -415,3 +415,36 @@ fn withheld_notices_in_a_short_outage_move_no_agent() {
     assert_eq!(simulation.get_agent_info(&alice).state, AgentState::AwaitingNotice);
     assert_eq!(list_node_alerts(&simulation), []);
 }
+
+#[test]
+fn old_notices_of_an_acting_primary_move_no_agent_of_a_restarted_node() {
+    let (mut simulation, alice, _) = start_with_fallback();
+    simulation.run_for(NOTICE_TTL / 6);
+    simulation.set_frame_filter(|_, _, frame| {
+        let text = format!("{frame:?}");
+        match text.contains("StoreNotices") || text.contains("ConfirmRenewal") {
+            true => FrameAction::Drop,
+            false => FrameAction::Deliver,
+        }
+    });
+    simulation.run_for(NOTICE_TTL / 2);
+    simulation.restart_host(NODE, StopKind::Graceful);
+    simulation.run_for(NOTICE_TTL / 30);
+    simulation.stop_host(HUB, StopKind::Kill);
+    simulation.restart_host(NODE, StopKind::Graceful);
+    simulation.run_for(NOTICE_TTL / 8);
+
+    let times = Vec::from_iter(simulation.history().observations().filter_map(|observation| {
+        match observation {
+            zoweave_sim::Observation::NoticeSent { receiver: NODE, notice, .. }
+                if notice.agent == alice.id =>
+            {
+                Some(notice.issued_at())
+            }
+            _ => None,
+        }
+    }));
+    assert!(*times.last().unwrap() + NOTICE_TTL / 2 <= *times.iter().max().unwrap(), "{times:?}");
+    assert_eq!(list_node_alerts(&simulation), []);
+    assert_attached_at(&mut simulation, &alice, "hub0");
+}
