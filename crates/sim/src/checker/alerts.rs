@@ -1,6 +1,7 @@
 //! No false alert: each alert follows a fault of the kind that it reports.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use zoweave_protocol::{AgentId, Alert, AlertKind, HubId, Timestamp};
 
@@ -10,10 +11,15 @@ use super::{Check, Exemption, Model, ensure};
 use crate::history::Record;
 use crate::{Host, Observation};
 
+/// A node can decide while a notice that was issued this recently is in transit.
+const NOTICE_TRANSIT_TIME: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub(super) struct AlertCheck {
     /// By node and home hub, the time of the latest notice that was sent for one of the node's agents.
     notice_times: BTreeMap<(usize, HubId), Timestamp>,
+    /// With the same keys, the time of the first notice after the latest gap of half of `notice_ttl`.
+    gap_end_times: BTreeMap<(usize, HubId), Timestamp>,
 }
 
 impl AlertCheck {
@@ -25,7 +31,9 @@ impl AlertCheck {
         // A hub can send a notice after the node has last heard from it.
         let min_age = model.settings.notice_ttl / 4;
         let clock_error = model.clocks.compute_error(model.list_hosts(), 0);
+        let gap_end_time = self.gap_end_times.get(&(node, hub));
         is_leaving
+            || gap_end_time.is_some_and(|time| alert.raised_at <= *time + NOTICE_TRANSIT_TIME)
             || notice_time + min_age <= alert.raised_at
             || model.apply_exemption(
                 Exemption::ClockError,
@@ -40,7 +48,10 @@ impl Check<'_> for AlertCheck {
             record.observation
             && model.list_nodes(notice.agent).contains(&node)
         {
-            let time = self.notice_times.entry((node, notice.home())).or_default();
+            let time = self.notice_times.entry((node, notice.home())).or_insert(notice.issued_at());
+            if *time + model.settings.notice_ttl / 2 <= notice.issued_at() {
+                self.gap_end_times.insert((node, notice.home()), notice.issued_at());
+            }
             *time = notice.issued_at().max(*time);
         }
         let Observation::Alert { host, ref alert } = record.observation else { return Ok(()) };
