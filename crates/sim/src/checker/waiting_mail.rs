@@ -2,6 +2,7 @@
 //! any later one, and its sender can learn its outcome.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use zoweave_client::types::{EventData, MessageKey, Outcome, OutcomesRequest, WaitCondition};
 use zoweave_node::command::OutboxCommand;
@@ -10,6 +11,9 @@ use zoweave_protocol::{AgentId, FailureReason, MessageId};
 use super::{Check, Exemption, Model, ensure};
 use crate::history::{OperatorAction, Record};
 use crate::{Agent, Host, MessageIndex, Observation, Simulation};
+
+/// From a hub's attach until the node has read the access list, and so the key of its records.
+const ADOPTION_TIME: Duration = Duration::from_secs(1);
 
 /// [`super::messages::MessageCheck`] requires no order across a restore.
 #[derive(Default)]
@@ -76,7 +80,7 @@ impl Simulation {
             else {
                 continue;
             };
-            let messages = vec![MessageKey { agent: sender.name, id, send_id: None }];
+            let messages = vec![MessageKey { agent: sender.name.clone(), id, send_id: None }];
             let query = OutcomesRequest { messages, wait_ms: 0, until: WaitCondition::AllFinal };
             let outcomes: Vec<Outcome> =
                 self.call_node(sender.node, OutboxCommand::WaitForOutcomes(query));
@@ -94,6 +98,7 @@ impl Simulation {
                 Some(FailureReason::SenderRestored) => {
                     ensure!(
                         is_restored_again
+                            || (is_handled && self.was_reported_during_recovery(index, &sender))
                             || self.has_lost_reported_failure(sender.node, id)
                             || self.is_loss_explained(&model, index, recipient, is_handled),
                         "{index:?} had waited for a second, and its sender has lost it; is_handled = {is_handled}"
@@ -116,6 +121,28 @@ impl Simulation {
             matches!(observation, Observation::Restored { host, .. } if *host == Host::Node(sender_node))
         });
         (is_handled, is_restored_again)
+    }
+
+    /// Whether the application got `sender_restored` before `sender` could have adopted its records.
+    fn was_reported_during_recovery(&self, index: MessageIndex, sender: &Agent) -> bool {
+        let mut attached_at = None;
+        for record in self.history().records() {
+            match record.observation {
+                Observation::Stopped { host, .. } if host == Host::Node(sender.node) => {
+                    attached_at = None
+                }
+                Observation::Attached { agent, .. } if agent == sender.id => {
+                    attached_at = Some(record.time)
+                }
+                Observation::MessageFinished { message, ref outcome } if message == index => {
+                    let reason = outcome.failure.map(|failure| failure.reason);
+                    return reason == Some(FailureReason::SenderRestored)
+                        && attached_at.is_none_or(|time| record.time < time + ADOPTION_TIME);
+                }
+                _ => {}
+            }
+        }
+        false
     }
 
     /// Whether `sender_node` reported another reason for message `id`, and was restored afterwards.
