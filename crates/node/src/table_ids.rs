@@ -120,4 +120,5 @@ zoweave_runtime::define_table_ids! {
     IMPORTED_SEND_RECORDS = 245,
     OUTBOX_LOST_BODIES = 246,
     OUTBOX_CLONE_FENCES = 247,
+    OUTBOX_REPORTED_LOSSES = 135,
 }

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zoweave_client::types::{EventData, MessageKey, Outcome};
-use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::content::{BodyHash, MessageBody};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::send_records::{RecordPage, SealedPage, SendRecord};
-use zoweave_protocol::{AgentId, Failure, FailureReason, Instant, RotationReason, Timestamp};
+use zoweave_protocol::{AgentId, Failure, FailureReason, Instant, Name, RotationReason, Timestamp};
 use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::{Store, Table};
 
@@ -32,9 +32,13 @@ const MISSING_BODY_TIMEOUT: Duration = Duration::from_secs(60);
 const LOST_BODIES: Table<u64, LostBody> = Table::new(table_ids::OUTBOX_LOST_BODIES);
 /// The fence of each agent's latest recovery from a clone, which may have written any earlier record.
 const CLONE_FENCES: Table<AgentId, u32> = Table::new(table_ids::OUTBOX_CLONE_FENCES);
+/// The agents for which a query got `sender_restored` before they had adopted their pages.
+const REPORTED_LOSSES: Table<Name, ()> = Table::new(table_ids::OUTBOX_REPORTED_LOSSES);
 
 #[derive(Default)]
 pub(super) struct Endorsements {
+    /// The rows of [`REPORTED_LOSSES`].
+    reported_losses: HashSet<Name>,
     /// The rows of [`LOST_BODIES`].
     lost_bodies: HashMap<u64, LostBody>,
     /// The agents that have imported pages, each with the lowest number that its next one can have.
@@ -50,6 +54,8 @@ struct LostBody {
     hash: BodyHash,
     /// Of the sender's tip in the record.
     sequence_number: u32,
+    /// A query may have got `sender_restored`. That outcome is final, although the message is still endorsed.
+    is_reported_lost: bool,
     #[serde(skip)]
     search: BodySearch,
 }
@@ -72,7 +78,37 @@ impl Endorsements {
         while let Some(rows) = scan.read_page(store, &LOST_BODIES) {
             endorsements.lost_bodies.extend(rows);
         }
+        let rows = store.scan(&REPORTED_LOSSES, .., usize::MAX);
+        endorsements.reported_losses.extend(rows.into_iter().map(|(name, ())| name));
         endorsements
+    }
+
+    pub fn record_reported_loss(&mut self, store: &mut Store, name: &Name) {
+        if self.reported_losses.insert(name.clone()) {
+            store.put(&REPORTED_LOSSES, name, &());
+        }
+    }
+
+    /// Returns the key of `agent` in [`REPORTED_LOSSES`], if it has a row.
+    fn find_reported_loss(&self, services: &Services, agent: AgentId) -> Option<Name> {
+        let name = services.identity.get_agent(agent)?.name();
+        self.reported_losses.contains(name).then(|| name.clone())
+    }
+
+    fn finish_adoption(&mut self, services: &mut Services, agent: AgentId) {
+        self.adopting_agents.swap_remove(&agent);
+        if let Some(name) = self.find_reported_loss(services, agent) {
+            self.reported_losses.swap_remove(&name);
+            services.store_mut().delete(&REPORTED_LOSSES, &name);
+        }
+    }
+
+    pub fn has_lost_bodies(&self) -> bool {
+        !self.lost_bodies.is_empty()
+    }
+
+    pub fn is_reported_lost(&self, message: &PendingMessage) -> bool {
+        self.lost_bodies.get(&message.position).is_some_and(|body| body.is_reported_lost)
     }
 
     /// Returns `None` if the outbox has the body.
@@ -150,10 +186,12 @@ impl Outbox {
     }
 
     /// Follows each attach.
-    pub fn begin_adoption(&mut self, services: &Services, agent: AgentId) {
+    pub fn begin_adoption(&mut self, services: &mut Services, agent: AgentId) {
         if services.identity.has_imported_page(services.store(), agent) {
             self.endorsements.adopting_agents.insert(agent, 0);
             self.endorsements.search_deadlines.retain(|key, _| key.agent != agent);
+        } else if !self.endorsements.is_adopting(agent) {
+            self.endorsements.finish_adoption(services, agent);
         }
     }
 
@@ -172,7 +210,7 @@ impl Outbox {
                     *first_number = page.number;
                     self.adopt_page(services, agent, &page);
                 } else {
-                    self.endorsements.adopting_agents.swap_remove(&agent);
+                    self.endorsements.finish_adoption(services, agent);
                     self.resend_from_agent(agent);
                 }
             }
@@ -268,6 +306,7 @@ impl Outbox {
         let body = LostBody {
             hash: record.body_hash,
             sequence_number: page.sender_sequence_number,
+            is_reported_lost: self.endorsements.find_reported_loss(services, agent).is_some(),
             search: BodySearch::NotStarted,
         };
         self.next_position += 1;

@@ -94,6 +94,12 @@ impl Outbox {
         key: OutboxKey,
         send_id: Option<SendId>,
     ) -> Option<MessageRecord> {
+        if self.endorsements.has_lost_bodies()
+            && let Some(message) = services.store().get(&PENDING, &key)
+            && self.endorsements.is_reported_lost(&message)
+        {
+            return None;
+        }
         self.resolve_message(services, key).filter(|record| match (send_id, record) {
             (Some(send_id), _) => record.get_send().is_some_and(|send| send.id == send_id),
             (None, MessageRecord::Pending(_)) => true,

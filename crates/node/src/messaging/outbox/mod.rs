@@ -33,7 +33,7 @@ mod withdrawals;
 
 use std::collections::VecDeque;
 
-use zoweave_client::types::{EventData, MessageKey};
+use zoweave_client::types::{EventData, MessageKey, Outcome};
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::content::RecipientTimes;
 use zoweave_protocol::{AgentId, Failure, FailureReason, HubId, Instant, MessageId};
@@ -316,6 +316,7 @@ impl Outbox {
             let timestamp = stream.head.map_or(u64::MAX, |_| message.get_timestamp());
             self.send_records.delete_pages(services, agent, &mut stream.records, timestamp);
         }
+        let is_reported_lost = self.endorsements.is_reported_lost(message);
         self.endorsements.remove_message(services.store_mut(), message);
         if stream.head.is_none() {
             self.streams.remove(&stream_key);
@@ -353,9 +354,15 @@ impl Outbox {
         if self.retention_scan.try_add_record(services.context, finished.retained_until) {
             self.expiry.remove(services.store_mut(), message.deadline().wall, key);
         }
+        if is_reported_lost {
+            expiration::delete_outcome(services.store_mut(), key, &finished);
+        }
 
         if let Some(name) = services.get_agent_name(agent) {
-            let outcome = MessageRecord::Finished(finished).to_outcome(name, id);
+            let mut outcome = MessageRecord::Finished(finished).to_outcome(name, id);
+            if is_reported_lost {
+                outcome = Outcome::sender_restored(outcome.key());
+            }
             self.notify_waiters(services.context, key, &outcome);
             services.context.publish(EventData::Outcome(outcome));
         }

@@ -30,7 +30,8 @@ pub(super) struct OutcomeWaiter {
 /// The queries for unknown messages, whose records a restored node may be about to import.
 pub(super) struct HeldQueries {
     end: Instant,
-    /// Each with its timeout, and the names of the agents that it waits for.
+    /// Each with its timeout, and the names of the agents that it waits for. It waits beyond that
+    /// timeout, since no event would follow the answer `pending` for a message without a record.
     queries: HashMap<RequestId, (OutcomesRequest, Instant, HashSet<Name>)>,
 }
 
@@ -44,7 +45,7 @@ impl HeldQueries {
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
-        self.queries.values().map(|(_, timeout_at, _)| self.end.min(*timeout_at)).min()
+        (!self.queries.is_empty()).then_some(self.end)
     }
 }
 
@@ -78,11 +79,16 @@ impl Outbox {
                     importing_agents.insert(name.clone());
                     Outcome::pending(message_key)
                 }
-                None => Outcome::sender_restored(message_key),
+                None => {
+                    if self.awaits_import(services, name) {
+                        self.endorsements.record_reported_loss(services.store_mut(), name);
+                    }
+                    Outcome::sender_restored(message_key)
+                }
             });
         }
         let timeout_at = services.now().monotonic + Duration::from_millis(query.wait_ms);
-        if !importing_agents.is_empty() && query.wait_ms > 0 {
+        if !importing_agents.is_empty() {
             self.held_queries.queries.insert(request, (query, timeout_at, importing_agents));
             return;
         }
@@ -99,9 +105,7 @@ impl Outbox {
         let now = services.now().monotonic;
         for (request, (query, timeout_at, agents)) in std::mem::take(&mut self.held_queries.queries)
         {
-            if now < timeout_at
-                && agents.iter().any(|name| self.may_import_messages(services, name))
-            {
+            if agents.iter().any(|name| self.may_import_messages(services, name)) {
                 self.held_queries.queries.insert(request, (query, timeout_at, agents));
             } else {
                 let wait_ms = timeout_at.duration_since(now).as_millis() as u64;
@@ -110,13 +114,16 @@ impl Outbox {
         }
     }
 
-    /// Any start can be a restore, until the agent has attached.
     fn may_import_messages(&self, services: &Services, name: &Name) -> bool {
-        services.now().monotonic < self.held_queries.end
-            && match services.identity.find_agent(name) {
-                Some(agent) => !services.is_attached(agent) || self.endorsements.is_adopting(agent),
-                None => !services.identity.has_all_agents(),
-            }
+        services.now().monotonic < self.held_queries.end && self.awaits_import(services, name)
+    }
+
+    /// Any start can be a restore, until the agent has attached.
+    fn awaits_import(&self, services: &Services, name: &Name) -> bool {
+        match services.identity.find_agent(name) {
+            Some(agent) => !services.is_attached(agent) || self.endorsements.is_adopting(agent),
+            None => !services.identity.has_all_agents(),
+        }
     }
 
     pub(super) fn notify_waiters(

@@ -10,7 +10,7 @@ use zoweave_node::keyring::{JournalEntry, KeyringStorage};
 use zoweave_protocol::RotationSecret;
 use zoweave_protocol::mutation::{Rule, assert_rule_is_needed};
 use zoweave_protocol::wire::SessionFrame;
-use zoweave_sim::{Backup, ConsumerMode, StopKind};
+use zoweave_sim::{Backup, ConsumerMode, Observation, StopKind};
 
 use super::restored_senders::{
     HOLDERS, Holder, REPORT_TIME, count_stored_bodies, list_unverified_payloads, start_holding,
@@ -162,6 +162,42 @@ fn query_failure(
         simulation.call_node(sender.node, OutboxCommand::WaitForOutcomes(query));
     assert!(outcomes[0].is_final());
     outcomes[0].failure
+}
+
+#[test]
+fn query_without_a_wait_calls_no_erased_message_pending() {
+    let (mut simulation, alice, bob) = start_holding(Holder::Mailbox);
+    let backup = simulation.take_backup(ALICE_NODE);
+    let message = simulation.send_message(&alice, &bob, "without a record");
+    simulation.run_for(Duration::from_millis(100));
+    simulation.restore_host(ALICE_NODE, &backup);
+
+    let failure = query_failure(&mut simulation, &alice, message);
+
+    assert_eq!(failure.unwrap().reason, FailureReason::SenderRestored);
+}
+
+#[test]
+fn outcome_that_precedes_a_slow_recovery_is_final_and_the_mail_is_still_processed() {
+    let (mut simulation, alice, _, messages, backup) = start_waiting(Holder::Mailbox);
+    simulation.set_frame_filter(|sender, _, frame| match (sender, frame) {
+        (ALICE_NODE, Frame::Session(_)) => FrameAction::Hold,
+        _ => FrameAction::Deliver,
+    });
+    simulation.restore_host(ALICE_NODE, &backup);
+    let expected = query_failure(&mut simulation, &alice, messages[0]);
+    assert_eq!(expected.unwrap().reason, FailureReason::SenderRestored);
+
+    simulation.restart_host(ALICE_NODE, StopKind::Kill);
+    simulation.clear_frame_filter();
+    simulation.run_for(REPORT_TIME);
+    assert_eq!(query_failure(&mut simulation, &alice, messages[0]), expected);
+    resume_consumer(&mut simulation);
+
+    assert_eq!(list_handled_payloads(&simulation, 1), ["0", "1", "2"]);
+    assert_eq!(query_failure(&mut simulation, &alice, messages[0]), expected);
+    let is_delivery = |observation: &Observation| matches!(observation, Observation::NodeEvent { event: EventData::Outcome(outcome), .. } if outcome.failure.is_none());
+    assert!(!simulation.history().observations().any(is_delivery));
 }
 
 #[test]
