@@ -18,8 +18,8 @@ use crate::Context;
 /// A member is slow if its delay exceeds this, plus `SLOWNESS_FACTOR` times the others'.
 pub(super) const MIN_SLOW_DELAY: Duration = Duration::from_millis(50);
 const SLOWNESS_FACTOR: u32 = 5;
-/// A failback has this lower factor for pauses. A catch-up slows the other members, and a home hub that
-/// passed only because of that would hand its group over again within seconds.
+/// A failback has this lower factor for pauses, on the fastest member's delay. A catch-up slows the other
+/// members, and a home hub that passed only because of that would hand its group over again within seconds.
 const FAILBACK_PAUSE_FACTOR: u32 = 2;
 /// This multiple of the hub's longest recent step or backlog is due to its load, which would move with the group.
 pub(super) const LOAD_FACTOR: u32 = 10;
@@ -277,6 +277,7 @@ impl Member {
         let (now, slowness) = (context.io.now.monotonic, &mut self.slowness);
         self.requests.cancel_requests(Purpose::Survey);
         self.wakeup.request_flush();
+        let shortest_delay = slowness.survey.iter().flatten().copied().min().unwrap_or(reference);
         (slowness.survey, slowness.next_survey_time) = (
             None,
             now + (reference * SURVEY_SPACING_FACTOR).clamp(SURVEY_INTERVAL, MAX_SURVEY_INTERVAL),
@@ -284,7 +285,7 @@ impl Member {
         slowness.survey_ended_at = now;
         let is_healthy = delays.compute_total() <= compute_slow_delay(reference);
         slowness.has_passed =
-            is_healthy && delays.pause <= MIN_SLOW_DELAY + FAILBACK_PAUSE_FACTOR * reference;
+            is_healthy && delays.pause <= MIN_SLOW_DELAY + FAILBACK_PAUSE_FACTOR * shortest_delay;
         if is_healthy {
             return slowness.streak = None;
         }
