@@ -73,7 +73,9 @@ impl Submitter {
         if self.homes.len() >= min_home_count {
             return;
         }
-        self.homes.extend(events.iter().map(KeyEvent::prior_home_hub));
+        // The events are unverified, and can name any hub.
+        let homes = events.iter().map(KeyEvent::prior_home_hub);
+        self.homes.extend(homes.filter(|&home| context.federation.get_hub(home).is_some()));
         if self.homes.len() >= min_home_count {
             self.busy_until = self.window_end + 2 * MEASUREMENT_WINDOW;
             let turn_count = 2 + u32::from(context.io.rng.random_ratio(1, DIAL_WINDOW_COUNT));
@@ -173,7 +175,11 @@ impl Broadcast {
             .into_iter()
             .any(|time| get_aggregator(context, time) == context.hub_id);
         let byte_count = codec::compute_encoded_size(&events) as u64;
-        if !has_turn || !self.is_synchronized() || !self.archive.can_aggregate(context.hub_id) {
+        if !has_turn
+            || context.federation.hubs().len() < context.config.busy_group_count
+            || !self.is_synchronized()
+            || !self.archive.can_aggregate(context.hub_id)
+        {
             return false;
         }
         let bucket = self.aggregator.buckets.entry(submitter).or_default();

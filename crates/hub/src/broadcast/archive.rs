@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::bulletin::{Bulletin, BulletinContent, BulletinId};
-use zoweave_protocol::collections::{Cache, HashMap};
+use zoweave_protocol::collections::{Cache, HashMap, HashSet};
 use zoweave_protocol::wire::broadcast::MAX_LATER_EVENT_SPAN;
 use zoweave_protocol::{AgentId, Digest, Evidence, HubId, KeyEvent, Timestamp, Tip};
 use zoweave_runtime::{Store, Table};
@@ -52,6 +52,8 @@ struct Entry {
     origin: HubId,
     charged_bytes: u64,
     is_forwarded: bool,
+    /// Whether [`Archive::take_displaceable_ids`] has returned it.
+    is_rechecked: bool,
 }
 
 /// What a starting hub reads instead of the bulletin.
@@ -122,6 +124,26 @@ impl Archive {
         self.get_used_bytes(origin, quota) > quota.compute_bytes(self.rotation_quota_bytes) / 2
     }
 
+    /// Returns, once each, the rotation bulletins of the other origins that have used half of their quota.
+    /// A hub that fetches them now, as after a restore, may get a flood instead.
+    pub fn take_displaceable_ids(&mut self, context: &Context) -> Vec<BulletinId> {
+        let origins = self.used_bytes.keys().map(|&(origin, _)| origin);
+        let flooding_origins = HashSet::from_iter(origins.filter(|&origin| {
+            origin != context.hub_id
+                && self.is_using_reserve(get_charged_origin(context, origin), Quota::Rotations)
+        }));
+        if flooding_origins.is_empty() {
+            return Vec::new();
+        }
+        let take_id = |entry: &mut Entry| {
+            let is_displaceable = flooding_origins.contains(&entry.origin)
+                && Quota::from(entry.id) == Quota::Rotations;
+            (is_displaceable && !std::mem::replace(&mut entry.is_rechecked, true))
+                .then_some(entry.id)
+        };
+        self.entries.values_mut().filter_map(take_id).collect()
+    }
+
     /// Whether the quota of `origin` has room for the rotations of other hubs.
     pub fn can_aggregate(&self, origin: HubId) -> bool {
         self.get_used_bytes(origin, Quota::Rotations)
@@ -136,7 +158,7 @@ impl Archive {
         bulletin: &Bulletin,
         content: &BulletinContent,
     ) -> bool {
-        let origin = context.federation.get_hub(bulletin.origin).map_or(OTHER_ORIGIN, |hub| hub.id);
+        let origin = get_charged_origin(context, bulletin.origin);
         let is_timely = matches!(content, BulletinContent::Evidence(_))
             || get_time_range(context).contains(&id.issued_at);
         if self.contains(id) || !is_timely {
@@ -152,8 +174,13 @@ impl Archive {
         }
         let number = self.add_entry(id, origin, charged_bytes);
         let mut rotations = Vec::with_capacity(events.len());
+        // Near either end of the time range, a bulletin may never reach the agent's group, which would
+        // contest a false event. So it leaves room for the version that the group has seen.
+        let (range, margin) = (get_time_range(context), get_retention(context) / 4);
+        let reaches_all = (*range.start() + margin..=*range.end() - margin).contains(&id.issued_at);
+        let max_version_count = MAX_VERSION_COUNT - usize::from(!reaches_all);
         for event in events {
-            if self.count_versions(event, origin) < MAX_VERSION_COUNT {
+            if self.count_versions(event, origin) < max_version_count {
                 let (agent, tip) = (get_agent_prefix(event.agent()), event.tip());
                 let digest = get_digest_prefix(tip.digest);
                 self.rotation_index.insert((agent, tip.sequence_number, number), digest);
@@ -246,8 +273,10 @@ impl Archive {
     pub fn is_covered_by(&self, context: &Context, event: &KeyEvent, id: BulletinId) -> bool {
         let (now, max_offset) = (context.io.now.wall, get_retention(context) / 2);
         let origin = self.entries[&self.numbers[&id]].origin;
+        // After its removal from the federation, an origin shares its limits with any key.
         let is_reliable = origin == context.hub_id
-            || (!self.is_using_reserve(origin, Quota::Rotations)
+            || (origin == get_charged_origin(context, origin)
+                && !self.is_using_reserve(origin, Quota::Rotations)
                 && self.count_versions(event, origin) < MAX_VERSION_COUNT);
         is_reliable && (now - max_offset..=now + max_offset).contains(&id.issued_at)
     }
@@ -279,7 +308,8 @@ impl Archive {
         let number = self.next_number;
         self.next_number = number.wrapping_add(1);
         self.numbers.insert(id, number);
-        self.entries.insert(number, Entry { id, origin, charged_bytes, is_forwarded: false });
+        let entry = Entry { id, origin, charged_bytes, is_forwarded: false, is_rechecked: false };
+        self.entries.insert(number, entry);
         *self.used_bytes.entry((origin, id.into())).or_default() += charged_bytes;
         number
     }
@@ -345,6 +375,10 @@ pub(super) fn list_expired_ranges(context: &Context) -> Vec<Range<Timestamp>> {
         Timestamp(0)..oldest_time,
         latest_time + Duration::from_millis(1)..BulletinId::EVIDENCE_TIME,
     ]
+}
+
+fn get_charged_origin(context: &Context, signer: HubId) -> HubId {
+    context.federation.get_hub(signer).map_or(OTHER_ORIGIN, |hub| hub.id)
 }
 
 /// An identifier is a digest, so no one can give an agent of their own a chosen prefix.

@@ -232,15 +232,17 @@ impl Broadcast {
     pub(crate) fn flush(&mut self, context: &mut Context, witness: &mut Witness) {
         self.overlay.ring.update(context.federation);
         self.verify_arrivals(context, witness);
-        self.publish_due_bulletins(context, witness);
-        self.publish_aggregated_rotations(context, witness);
         if self.next_maintenance_at <= context.io.now.monotonic {
             self.next_maintenance_at = context.io.now.monotonic + MAINTENANCE_INTERVAL;
             self.archive.delete_expired(context);
             self.shares.save_charges(context);
             self.shares.delete_expired(context);
             self.reconciler.request_comparison(context);
+            self.publisher.displaceable_ids.extend(self.archive.take_displaceable_ids(context));
         }
+        self.recheck_displaceable_bulletins(context, witness);
+        self.publish_due_bulletins(context, witness);
+        self.publish_aggregated_rotations(context, witness);
         self.overlay.flush(context);
         self.reconciler.flush(context, &self.archive, &self.overlay);
         if !witness.is_current_for_all() && self.reconciler.has_merged_all_neighbors() {

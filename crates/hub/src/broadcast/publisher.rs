@@ -5,7 +5,7 @@
 //! the usual case, and a dead or dishonest home hub delays a revocation by under two seconds.
 //! The obligation is stored in the commit that stores the event, and so survives a crash.
 //!
-//! A rotation that goes to an [aggregator](super::aggregation) keeps its row and a timer.
+//! A rotation that goes to an [aggregator](super::aggregation) keeps its row and a timer until a bulletin covers it.
 
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use zoweave_protocol::bulletin::{Bulletin, BulletinContent, BulletinId, MAX_BULL
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::wire::broadcast::MAX_LATER_EVENT_SPAN;
 use zoweave_protocol::{AgentId, HubId, Instant, KeyEvent};
-use zoweave_runtime::scheduling::Job;
+use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 use zoweave_runtime::{Table, Timers};
 
@@ -38,11 +38,9 @@ const MAX_HOME_TIMEOUT: Duration = Duration::from_millis(1500);
 const COSIGNER_TIMEOUT: Duration = Duration::from_millis(200);
 /// How long a hub waits for an aggregator's bulletin: the way there, its batch, and the tree.
 const AGGREGATOR_TIMEOUT: Duration = Duration::from_secs(1);
-/// A dishonest aggregator can first exhaust its quota at other hubs, which then drop its bulletin.
-/// That flood has reached the submitter when it checks the rotation again, after this time.
-const RECHECK_DELAY: Duration = Duration::from_mins(1);
 
 pub(super) const PUBLISHING: Job = Job("unpublished rotations");
+const RECHECKING: Job = Job("displaceable bulletins");
 
 const UNPUBLISHED: Table<(AgentId, u32), KeyEvent> = Table::new(table_ids::UNPUBLISHED_ROTATIONS);
 
@@ -56,8 +54,8 @@ pub(super) struct Publisher {
     contested_rotations: HashSet<(AgentId, u32)>,
     /// The aggregator of each rotation that awaits its bulletin.
     submitted_rotations: HashMap<(AgentId, u32), HubId>,
-    /// The submitted rotations that are covered, and await [`RECHECK_DELAY`].
-    aggregated_rotations: HashSet<(AgentId, u32)>,
+    /// The bulletins that await [`Broadcast::recheck_displaceable_bulletins`].
+    pub displaceable_ids: Vec<BulletinId>,
     last_published_at: Option<Instant>,
     urgent_bucket: TokenBucket,
 }
@@ -70,7 +68,7 @@ impl Publisher {
             held_rotations: HashSet::default(),
             contested_rotations: HashSet::default(),
             submitted_rotations: HashMap::default(),
-            aggregated_rotations: HashSet::default(),
+            displaceable_ids: Vec::new(),
             last_published_at: None,
             urgent_bucket: TokenBucket::default(),
         };
@@ -96,13 +94,11 @@ impl Publisher {
         self.timers.cancel(&key);
         self.contested_rotations.swap_remove(&key);
         self.submitted_rotations.swap_remove(&key);
-        self.aggregated_rotations.swap_remove(&key);
         context.io.store.delete(&UNPUBLISHED, &key);
     }
 
     fn start_timers(&mut self, context: &Context) {
-        let rotation_count = (self.timers.len() + self.new_rotations.len())
-            .saturating_sub(self.aggregated_rotations.len()) as u32;
+        let rotation_count = (self.timers.len() + self.new_rotations.len()) as u32;
         let home_timeout =
             (HOME_TIMEOUT + HOME_TIMEOUT_PER_ROTATION * rotation_count).min(MAX_HOME_TIMEOUT);
         for event in std::mem::take(&mut self.new_rotations) {
@@ -163,10 +159,7 @@ impl Broadcast {
         let is_covered = self.publisher.timers.contains(&key)
             && context.io.store.get(&UNPUBLISHED, &key).as_ref() == Some(event)
             && self.archive.is_covered_by(context, event, id);
-        if is_covered && self.publisher.submitted_rotations.swap_remove(&key).is_some() {
-            self.publisher.aggregated_rotations.insert(key);
-            self.publisher.timers.set(key, context.io.now.monotonic + RECHECK_DELAY);
-        } else if is_covered && !self.publisher.aggregated_rotations.contains(&key) {
+        if is_covered {
             self.publisher.remove_rotation(context, key);
         }
         is_covered
@@ -223,11 +216,35 @@ impl Broadcast {
         let key @ (agent, sequence_number) = (contested.agent(), contested.sequence_number());
         let events = witness.read_log(context, agent, sequence_number, max_count + 1);
         if let Some(event) = events.first().filter(|_| events.len() <= max_count)
-            && (!context.io.store.contains(&UNPUBLISHED, &key)
-                || self.publisher.aggregated_rotations.contains(&key))
+            && !context.io.store.contains(&UNPUBLISHED, &key)
             && self.schedule_rotation(context, event)
         {
             self.publisher.contested_rotations.insert(key);
+        }
+    }
+
+    /// Publishes its groups' rotations again if another hub's flood can displace their bulletins. The
+    /// flood reaches this hub too, unless it expires at once, and then it displaces nothing for long.
+    pub(super) fn recheck_displaceable_bulletins(
+        &mut self,
+        context: &mut Context,
+        witness: &Witness,
+    ) {
+        let cost = Cost::of_rows(MAX_BULLETIN_EVENT_COUNT);
+        while let Some(id) = (self.publisher.displaceable_ids)
+            .pop_if(|_| context.io.budget.try_charge(RECHECKING, cost))
+        {
+            if let Some(bulletin) = self.archive.get_bulletin(&context.io.store, id)
+                && let Ok((_, BulletinContent::Rotations(events))) = bulletin.decode_content()
+            {
+                for event in events {
+                    // An honest home hub's mass rotation must not be published twice.
+                    let home = event.prior_home_hub();
+                    if home != bulletin.origin && context.is_member_of(home) {
+                        self.schedule_contested_rotation(context, witness, &event);
+                    }
+                }
+            }
         }
     }
 

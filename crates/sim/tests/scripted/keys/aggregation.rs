@@ -1,11 +1,12 @@
 //! While many hubs have rotations, one hub publishes them all, and no one depends on it.
 
 use zoweave_client::types::RotateRequest;
-use zoweave_protocol::bulletin::BulletinContent;
+use zoweave_protocol::bulletin::{Bulletin, BulletinContent};
 use zoweave_protocol::key_log::RotationKind;
 use zoweave_protocol::wire::BroadcastFrame;
-use zoweave_protocol::{Frame, KeyEvent};
-use zoweave_sim::{Agent, FrameAction, Host, Options, Simulation, StopKind};
+use zoweave_protocol::wire::broadcast::Publication;
+use zoweave_protocol::{Frame, HubId, KeyEvent, Timestamp};
+use zoweave_sim::{Agent, Backup, FrameAction, Host, Options, Simulation, StopKind};
 
 use super::broadcast::get_status;
 use super::support::*;
@@ -63,6 +64,36 @@ impl BusyFederation {
         let (simulation, alice) = (&mut self.simulation, &self.agents[ALICE_HUB]);
         let inception = query_inception(simulation, alice, ALICE_HUB);
         build_rotation(simulation, alice, &inception, RotationKind::Ordinary)
+    }
+
+    /// Rotates Alice, and returns the event that her hub submits. The aggregator's process never gets it.
+    fn intercept_submission(&mut self) -> KeyEvent {
+        let (recorder, submissions) = std::sync::mpsc::channel();
+        self.simulation.set_frame_filter(move |_, _, frame| match frame {
+            Frame::Broadcast(BroadcastFrame::Submit(events)) => {
+                _ = recorder.send(events[0].clone());
+                FrameAction::Drop
+            }
+            _ => FrameAction::Deliver,
+        });
+        self.simulation.submit_rotation(&self.agents[ALICE_HUB], RotateRequest::emergency(false));
+        self.simulation.run_for(SECOND / 20);
+        submissions.try_recv().unwrap()
+    }
+
+    /// Acts as the aggregator, and gives the group of `home` a bulletin that it does not forward.
+    fn publish_to_group(&mut self, home: usize, event: KeyEvent, issued_at: Timestamp) {
+        let content = BulletinContent::Rotations(vec![event]);
+        let bulletin = Bulletin::sign(&content, issued_at, self.simulation.hub_key(AGGREGATOR));
+        let publication =
+            Publication { bulletin, direct_recipients: (0..LARGE_HUB_COUNT).collect() };
+        let federation = self.simulation.federation();
+        let cosigners = &federation.get_group(self.simulation.hub_id(home)).unwrap().cosigners;
+        let hubs = Vec::from_iter(cosigners.iter().filter_map(|&hub| federation.get_index(hub)));
+        for hub in hubs.into_iter().chain([home]) {
+            let link = connect_as_hub(&mut self.simulation, AGGREGATOR, hub);
+            self.simulation.send_frame(link, BroadcastFrame::Publish(vec![publication.clone()]));
+        }
     }
 
     /// Submits `events` as [`OTHER_HUB`], and returns whether `hub` accepts them.
@@ -193,4 +224,110 @@ fn hub_declines_submissions_outside_its_turn_and_beyond_its_limits() {
     }
     federation.simulation.run_for(10 * SECOND);
     assert!(!federation.submit_events(AGGREGATOR, vec![event]));
+}
+
+#[test]
+fn false_versions_that_expire_before_they_spread_do_not_displace_the_true_one() {
+    let mut federation = BusyFederation::start();
+    let (alice, bob) = (federation.agents[ALICE_HUB].clone(), federation.agents[BOB_HUB].clone());
+    let old_keys = copy_keys(&mut federation.simulation, &alice, ALICE_HUB);
+    federation.simulation.stop_host(Host::Node(bob.node), StopKind::Kill);
+    let event = federation.intercept_submission();
+
+    // The hubs' pending offers leave first.
+    federation.simulation.run_for(SECOND * 3 / 5);
+    let now = federation.simulation.wall_time();
+    let issued_at = now - 2 * federation.simulation.settings().notice_ttl + SECOND / 200;
+    for variant in [1, 2] {
+        federation.publish_to_group(BOB_HUB, corrupt_event(&event, variant), issued_at);
+    }
+    federation.simulation.run_for(SECOND / 20);
+    federation.publish_to_group(ALICE_HUB, event, now);
+    federation.simulation.run_for(130 * SECOND);
+
+    federation.simulation.start_stopped_hosts();
+    federation.simulation.run_for(2 * SECOND);
+    assert_rejected(send_with_keys(&mut federation.simulation, &old_keys, &bob, 1), "revoked");
+}
+
+#[test]
+fn offers_spread_a_bulletin_that_the_aggregator_gives_only_to_the_agents_group() {
+    let mut federation = BusyFederation::start();
+    let event = federation.intercept_submission();
+    federation.simulation.run_for(SECOND * 9 / 10);
+    let count_events = |simulation: &mut Simulation| {
+        Vec::from_iter((0..LARGE_HUB_COUNT).map(|hub| get_status(simulation, hub).new_event_count))
+    };
+    assert_eq!(count_events(&mut federation.simulation), [23; LARGE_HUB_COUNT]);
+
+    federation.publish_to_group(ALICE_HUB, event, federation.simulation.wall_time());
+    federation.simulation.run_for(SECOND);
+    assert_eq!(count_events(&mut federation.simulation), [24; LARGE_HUB_COUNT]);
+}
+
+#[test]
+fn restored_hub_gets_a_rotation_whose_aggregator_exhausts_its_quota_later() {
+    let mut federation = BusyFederation::start();
+    let inception = query_inception(&mut federation.simulation, &federation.agents[1], 1);
+    let (simulation, alice) = (&mut federation.simulation, &federation.agents[ALICE_HUB]);
+    simulation.stop_host(Host::Node(BOB_HUB), StopKind::Kill);
+    rotate_for_emergency(simulation, alice);
+    simulation.run_for(120 * SECOND);
+    simulation.restart_host(Host::Hub(ALICE_HUB), StopKind::Kill);
+    simulation.run_for(5 * SECOND);
+    // The node's second hub would reveal the rotation.
+    for hub in (0..LARGE_HUB_COUNT).filter(|&hub| hub != BOB_HUB) {
+        simulation.partition_hosts(&[Host::Node(BOB_HUB)], &[Host::Hub(hub)]);
+    }
+
+    // The flood is faster than the restored hub's neighbors.
+    simulation.filter_frames(FrameAction::Hold, |_, receiver, frame| {
+        receiver == Host::Hub(BOB_HUB)
+            && matches!(frame, Frame::Broadcast(BroadcastFrame::Fetched { .. }))
+    });
+    simulation.restore_host(Host::Hub(BOB_HUB), &Backup::default());
+    simulation.run_for(SECOND / 10);
+    for (length, variants) in [(64, 1..=100), (1, 101..=200)] {
+        for variant in variants {
+            let events = vec![corrupt_event(&inception, variant); length];
+            publish_bulletin(simulation, AGGREGATOR, BOB_HUB, BulletinContent::Rotations(events));
+        }
+        simulation.run_for(SECOND / 10);
+    }
+    simulation.clear_frame_filter();
+    simulation.run_for(70 * SECOND);
+
+    simulation.start_stopped_hosts();
+    simulation.run_for(2 * SECOND);
+    assert!(has_pin(simulation, BOB_HUB, alice, 1));
+}
+
+#[test]
+fn rotations_of_invented_hubs_make_no_small_federation_aggregate() {
+    let (mut simulation, alice, _) = start_federation();
+    let submission_count = sum_frames(&mut simulation, |_, frame| {
+        matches!(frame, Frame::Broadcast(BroadcastFrame::Submit(_))).into()
+    });
+    let build_event = |seed| build_foreign_evidence(HubId([seed; 32]), seed).branches()[0].clone();
+    simulation.run_for(70 * SECOND);
+    for first_seed in [0, 16] {
+        let events = Vec::from_iter((first_seed..first_seed + 16).map(build_event));
+        publish_bulletin(&mut simulation, OTHER_HUB, ALICE_HUB, BulletinContent::Rotations(events));
+        simulation.run_for(SECOND / 2);
+    }
+
+    rotate_for_emergency(&mut simulation, &alice);
+    assert_eq!(submission_count.get(), 0);
+}
+
+#[test]
+fn no_hub_of_a_small_federation_accepts_submissions() {
+    let (mut simulation, ..) = start_federation();
+    let event = build_foreign_evidence(simulation.hub_id(OTHER_HUB), 0).branches()[0].clone();
+    for hub in 0..HUB_COUNT {
+        let link = connect_as_hub(&mut simulation, (hub + 1) % HUB_COUNT, hub);
+        simulation.send_frame(link, BroadcastFrame::Submit(vec![event.clone()]));
+    }
+    simulation.run_for(SECOND);
+    assert_eq!(get_status(&mut simulation, BOB_HUB).stored_bulletin_count, 0);
 }
