@@ -2,6 +2,9 @@
 //!
 //! Each first message starts a lookup. Without a limit, an overloaded hub's links fill with queries,
 //! and every later step of every message waits behind them. journal/large-group.md has the measurements.
+//!
+//! A hub holds the query for an agent that has no notice. A **probe** is a query that it does not hold,
+//! and its answer shows that the earlier ones load no link.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -15,6 +18,8 @@ const MIN_LIMIT: f64 = 8.0;
 const TARGET_DELAY: Duration = Duration::from_millis(100);
 /// A hub may hold a query for longer, so the query stops counting at this age.
 const IN_FLIGHT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A full window sends a probe once its oldest query has this age.
+const PROBE_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct QueryWindows {
@@ -29,6 +34,10 @@ struct Window {
     in_flight: VecDeque<(u64, Instant)>,
     limit: f64,
     min_round_trip: Duration,
+    /// The tag of the unanswered probe, and when it was sent.
+    probe: Option<(u64, Instant)>,
+    /// Whether the latest answer was a probe's, and released queries. The next probe then has no delay.
+    is_hub_holding: bool,
 }
 
 impl QueryWindows {
@@ -38,6 +47,8 @@ impl QueryWindows {
             in_flight: VecDeque::new(),
             limit: INITIAL_LIMIT,
             min_round_trip: Duration::MAX,
+            probe: None,
+            is_hub_holding: false,
         });
         window.waiting_tags.push_back(tag);
         self.hubs_with_waiting_queries.insert(home);
@@ -64,6 +75,35 @@ impl QueryWindows {
         tags
     }
 
+    /// Returns the home hubs to probe now, each with a tag that it takes from `next_tag`.
+    pub fn take_due_probes(&mut self, now: Instant, next_tag: &mut u64) -> Vec<(HubId, u64)> {
+        let mut probes = Vec::new();
+        for &home in &self.hubs_with_waiting_queries {
+            let window = &mut self.windows[&home];
+            if window.get_probe_time().is_some_and(|time| time <= now) {
+                window.probe = Some((*next_tag, now));
+                probes.push((home, *next_tag));
+                *next_tag += 1;
+            }
+        }
+        probes
+    }
+
+    /// Ignores a `tag` of no probe.
+    pub fn record_probe_answer(&mut self, now: Instant, tag: u64) {
+        for home in &self.hubs_with_waiting_queries {
+            let window = &mut self.windows[home];
+            if let Some((_, sent_at)) = window.probe.take_if(|(probe_tag, _)| *probe_tag == tag) {
+                let held_count = window.in_flight.partition_point(|&(_, time)| time <= sent_at);
+                window.in_flight.drain(..held_count);
+                window.is_hub_holding = held_count > 0;
+                if window.record_round_trip(now.duration_since(sent_at)) {
+                    window.reduce_limit(held_count);
+                }
+            }
+        }
+    }
+
     pub fn record_answer(&mut self, now: Instant, home: HubId, tag: u64) {
         let Some(window) = self.windows.get_mut(&home) else { return };
         let Some(index) = window.in_flight.iter().position(|&(sent_tag, _)| sent_tag == tag) else {
@@ -72,9 +112,9 @@ impl QueryWindows {
         let round_trip = now.duration_since(window.in_flight[index].1);
         // A hub reads queries in order, so it holds the earlier ones.
         window.in_flight.drain(..=index);
-        window.min_round_trip = window.min_round_trip.min(round_trip);
-        if round_trip > window.min_round_trip + TARGET_DELAY {
-            window.limit = (window.limit - 0.5).max(MIN_LIMIT);
+        window.is_hub_holding = false;
+        if window.record_round_trip(round_trip) {
+            window.reduce_limit(1);
         } else if !window.waiting_tags.is_empty() {
             window.limit += 1.0;
         }
@@ -84,18 +124,40 @@ impl QueryWindows {
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
-        let oldest = self.hubs_with_waiting_queries.iter();
-        let oldest = oldest.filter_map(|home| self.windows[home].in_flight.front());
-        oldest.map(|&(_, sent_at)| sent_at + IN_FLIGHT_TIMEOUT).min()
+        let get_timeout = |home| {
+            let window: &Window = &self.windows[home];
+            let expiry = window.in_flight.front()?.1 + IN_FLIGHT_TIMEOUT;
+            Some(expiry.min(window.get_probe_time()?))
+        };
+        self.hubs_with_waiting_queries.iter().filter_map(get_timeout).min()
     }
 }
 
 impl Window {
+    fn get_probe_time(&self) -> Option<Instant> {
+        let &(_, oldest_sent_at) = self.in_flight.front()?;
+        Some(match self.probe {
+            Some((_, sent_at)) => sent_at + IN_FLIGHT_TIMEOUT,
+            None if self.is_hub_holding => oldest_sent_at,
+            None => oldest_sent_at + PROBE_DELAY,
+        })
+    }
+
+    /// Returns whether the answer was late.
+    fn record_round_trip(&mut self, round_trip: Duration) -> bool {
+        self.min_round_trip = self.min_round_trip.min(round_trip);
+        round_trip > self.min_round_trip + TARGET_DELAY
+    }
+
+    fn reduce_limit(&mut self, late_count: usize) {
+        self.limit = (self.limit - late_count as f64 / 2.0).max(MIN_LIMIT);
+    }
+
     fn expire_in_flight(&mut self, now: Instant) {
         let expired_count =
             self.in_flight.partition_point(|&(_, sent_at)| sent_at + IN_FLIGHT_TIMEOUT <= now);
         self.in_flight.drain(..expired_count);
-        self.limit = (self.limit - expired_count as f64 / 2.0).max(MIN_LIMIT);
+        self.reduce_limit(expired_count);
     }
 }
 
@@ -139,9 +201,25 @@ mod tests {
         windows.record_answer(now, HOME, 255);
         assert_eq!(windows.take_admitted_tags(now, |_| true).len(), 257);
 
+        assert_eq!(windows.take_due_probes(now + PROBE_DELAY, &mut 10_000), [(HOME, 10_000)]);
         let timeout = windows.next_timeout().unwrap();
         assert_eq!(timeout, now + IN_FLIGHT_TIMEOUT);
         assert_eq!(windows.take_admitted_tags(timeout, |_| true).len(), 129);
+    }
+
+    #[test]
+    fn probes_release_held_queries_and_a_late_one_halves_the_window() {
+        let (mut windows, mut now) = (create_backlog(), Instant::default());
+        windows.take_admitted_tags(now, |_| true);
+        assert_eq!(windows.take_due_probes(now, &mut 10_000), []);
+        now = windows.next_timeout().unwrap();
+        let admitted_counts = [10, 10, 200].map(|round_trip_ms| {
+            assert_eq!(windows.take_due_probes(now, &mut 10_000), [(HOME, 10_000)]);
+            now = now + Duration::from_millis(round_trip_ms);
+            windows.record_probe_answer(now, 10_000);
+            windows.take_admitted_tags(now, |_| true).len()
+        });
+        assert_eq!(admitted_counts, [256, 256, 128]);
     }
 
     #[test]

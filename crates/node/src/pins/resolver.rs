@@ -169,10 +169,12 @@ impl Pins {
             pinned_tip.is_none_or(|tip| tip.sequence_number < event.sequence_number())
         }));
         for answer in answers {
+            let now = context.io.now.monotonic;
             if let Some(exchange) = self.resolver.take_exchange(answer.tag) {
-                let now = context.io.now.monotonic;
                 self.resolver.windows.record_answer(now, exchange.home, answer.tag);
                 self.handle_answer(context, exchange, answer);
+            } else {
+                self.resolver.windows.record_probe_answer(now, answer.tag);
             }
         }
     }
@@ -542,13 +544,21 @@ impl Resolver {
             let queries = tags.iter().filter_map(build_query).collect();
             context.io.send_early(link, EarlyFrame::new(LookupFrame::Query(queries)));
         }
+        for (home, tag) in
+            self.windows.take_due_probes(context.io.now.monotonic, &mut self.next_tag)
+        {
+            // No agent has this identifier.
+            let (agent, mode) = (AgentId::MIN, QueryMode::Notice);
+            let probe = Query { tag, agent, home, known_tip: None, mode };
+            context.io.send_early(link, EarlyFrame::new(LookupFrame::Query(vec![probe])));
+        }
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
         self.timers.next()
     }
 
-    /// Returns when a full window admits further queries without an answer.
+    /// Returns when a full window sends a probe, or admits further queries without an answer.
     pub fn next_send_time(&self) -> Option<Instant> {
         self.windows.next_timeout()
     }

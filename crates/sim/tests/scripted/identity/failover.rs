@@ -311,3 +311,30 @@ fn node_discards_a_view_that_its_primary_does_not_know() {
     assert_eq!(find_acting_primary(&mut simulation), None);
     assert_no_rotation(&mut simulation, [&alice, &bob]);
 }
+
+#[test]
+fn held_lookups_do_not_delay_a_first_contact_with_another_agent_of_their_hub() {
+    let (mut simulation, alice, bob) = start_with_agents();
+    let agents = Vec::from_iter(create_agents(&mut simulation, 700).into_iter().map(|info| {
+        let AgentInfo { id, name, address, .. } = info.unwrap();
+        Agent { node: alice.node, name, id, address }
+    }));
+    simulation.run_for(5 * SECOND);
+    simulation.stop_host(HUB, StopKind::Kill);
+    simulation.run_for(5 * SECOND);
+    let request = RotateAgentsRequest {
+        agents: agents.iter().map(|agent| agent.name.clone()).collect(),
+        all: false,
+        request: RotateRequest::emergency(false),
+    };
+    simulation
+        .call_node::<BatchResults<AgentInfo>>(0, IdentityCommand::Rotate { request, wait: WAIT });
+    agents.iter().for_each(|agent| _ = simulation.send_message(&bob, agent, "held"));
+    simulation.run_for(SECOND / 10);
+
+    let start = simulation.now();
+    let message = simulation.send_message(&bob, &alice, "hello");
+    simulation.assert_delivered(message);
+    let elapsed = simulation.now().duration_since(start);
+    assert!(elapsed < SECOND / 2, "delivery took {elapsed:?}");
+}
