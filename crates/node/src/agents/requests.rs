@@ -15,6 +15,8 @@ use crate::keyring::Change;
 
 /// A rotation waits at least this long for its hub's grant, however short its own wait is.
 const MIN_GRANT_WAIT: Duration = Duration::from_secs(2);
+/// How long an emergency rotation waits for the notice of a home hub that follows an acting primary.
+const MAX_ENROLLMENT_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Clone, Copy)]
 pub(super) enum Condition {
@@ -41,6 +43,8 @@ struct Batch {
     open_items: BTreeMap<(AgentId, usize), Condition>,
     deadline: Instant,
     grant_deadline: Instant,
+    /// Until it passes. It is never after `deadline`.
+    enrollment_deadline: Option<Instant>,
 }
 
 impl Requests {
@@ -55,8 +59,10 @@ impl Requests {
         // Even without a wait, the reply follows the step that plans the first batch.
         let deadline = now + wait.max(Duration::from_millis(1));
         let (results, open_items) = Default::default();
+        let first_deadline = deadline.min(now + MAX_ENROLLMENT_WAIT);
+        let (grant_deadline, enrollment_deadline) = (now + MIN_GRANT_WAIT, Some(first_deadline));
         let mut batch =
-            Batch { results, open_items, deadline, grant_deadline: now + MIN_GRANT_WAIT };
+            Batch { results, open_items, deadline, grant_deadline, enrollment_deadline };
         for (index, item) in items.into_iter().enumerate() {
             match item {
                 Ok((id, condition)) => {
@@ -66,7 +72,7 @@ impl Requests {
                 Err(error) => drop(batch.results.insert(index, Err(error))),
             }
         }
-        self.reply_or_wait(services, request, batch, deadline);
+        self.reply_or_wait(services, request, batch, first_deadline);
     }
 
     /// `rotation_error` ends the items that need an event which the agent has not signed.
@@ -113,8 +119,14 @@ impl Requests {
     }
 
     pub fn flush(&mut self, services: &mut Services) {
-        while let Some((request, batch)) = self.0.pop_due(services.context.io.now.monotonic) {
-            let deadline = batch.grant_deadline;
+        let now = services.context.io.now.monotonic;
+        while let Some((request, mut batch)) = self.0.pop_due(now) {
+            if batch.enrollment_deadline.take().is_some() {
+                for id in Vec::from_iter(batch.open_items.keys().map(|&(id, _)| id)) {
+                    batch.evaluate_items(services, id, None);
+                }
+            }
+            let deadline = if now < batch.deadline { batch.deadline } else { batch.grant_deadline };
             self.reply_or_wait(services, request, batch, deadline);
         }
     }
@@ -146,11 +158,14 @@ impl Batch {
         rotation_error: Option<&ApiError>,
     ) {
         let agent = services.get_agent(id);
+        let awaits_enrollment = self.enrollment_deadline.is_some()
+            && services.identity.expects_enrollment(services.links, id);
         let finished =
             self.open_items.extract_if((id, 0)..(id, usize::MAX), |&(_, index), condition| {
                 let failure =
                     rotation_error.filter(|_| !condition.is_signed(agent)).cloned().map(Err);
-                let result = failure.or_else(|| condition.evaluate(services, agent));
+                let result =
+                    failure.or_else(|| condition.evaluate(services, agent, awaits_enrollment));
                 result.map(|result| self.results.insert(index, result)).is_some()
             });
         finished.for_each(drop);
@@ -180,7 +195,12 @@ impl Batch {
 
 impl Condition {
     /// Returns `None` while `agent` can still meet the condition.
-    fn evaluate(self, services: &Services, agent: Agent) -> Option<Result<AgentInfo, ApiError>> {
+    fn evaluate(
+        self,
+        services: &Services,
+        agent: Agent,
+        awaits_enrollment: bool,
+    ) -> Option<Result<AgentInfo, ApiError>> {
         let controller = agent.controller;
         let is_blocked = controller.is_blocked() || controller.needs_secret();
         let has_departed = controller.departure().is_none();
@@ -198,7 +218,7 @@ impl Condition {
             Self::Rotated { is_emergency, .. } => {
                 let is_stored_without_hub = controller.has_confirmed_permit()
                     && has_departed
-                    && ((is_emergency && agent.session.is_awaiting_notice())
+                    && ((is_emergency && agent.session.is_awaiting_notice() && !awaits_enrollment)
                         || agent.session.is_hub_unreachable(services.links));
                 self.is_signed(agent)
                     && (is_final || is_stored_without_hub)

@@ -81,6 +81,10 @@ impl Enrollments {
         let urgent_time = (!self.urgent_agents.is_empty()).then_some(Instant(0));
         hubs.map(|hub| hub.next_probe_time).chain(renewal_time).chain(urgent_time).min()
     }
+
+    fn is_home_hub_behind(&self, home: HubId) -> bool {
+        self.home_hubs.get(&home).is_some_and(|hub| hub.unanswered_count >= RENEWAL_BATCH_SIZE)
+    }
 }
 
 impl Identity {
@@ -139,16 +143,21 @@ impl Identity {
         agents.into_iter().filter_map(draft_enrollment).collect()
     }
 
+    /// Whether the home hub follows an acting primary, and should soon sign the agent's notice.
+    pub(crate) fn expects_enrollment(&self, links: &Links, id: AgentId) -> bool {
+        let home = self.keys[id].witness_group();
+        links.get_home_standby_link(home).is_some() && !self.enrollments.is_home_hub_behind(home)
+    }
+
     fn lacks_notice(&self, id: AgentId) -> bool {
         !self.keys[id].is_tip_acknowledged() || self.sessions[id].is_awaiting_notice()
     }
 
     /// Whether the home hub is behind, and nothing waits for the notice. The call of an emergency
-    /// rotation ends once the group stores the event.
+    /// rotation then ends once the group stores the event.
     fn can_delay_notice(&self, context: &Context, id: AgentId) -> bool {
         let (controller, session) = (&self.keys[id], &self.sessions[id]);
-        (self.enrollments.home_hubs.get(&controller.witness_group()))
-            .is_some_and(|hub| hub.unanswered_count >= RENEWAL_BATCH_SIZE)
+        self.enrollments.is_home_hub_behind(controller.witness_group())
             && !session.has_waiting_work
             && (session.is_awaiting_notice()
                 || controller.has_unacknowledged_emergency(&context.io.store))

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use zoweave_client::types::{AgentState, RotateRequest};
+use zoweave_client::types::{AgentInfo, AgentState, BatchResults, RotateRequest};
 use zoweave_hub::Command;
 use zoweave_hub::health::Severity;
 use zoweave_protocol::wire::view::{ViewBody, ViewFrame, ViewReply};
@@ -499,4 +499,31 @@ fn routine_rotation_waits_while_the_home_hub_is_paused() {
     assert!(
         group.simulation.run_until(SECOND, |simulation| simulation.is_request_finished(request))
     );
+}
+
+#[test]
+fn emergency_rotation_waits_two_seconds_for_the_notice_of_a_slow_home_hub() {
+    let faults = [FAULTS[0], FAULTS[2], FAULTS[4], FAULTS[5], FAULTS[1]];
+    for (fault, is_witnessed) in faults.map(|fault| (fault, fault != FAULTS[1])) {
+        let mut group = Group::start(16);
+        group.set_fault(HOME, fault, true);
+        group.measure_longest_wait(5 * SECOND);
+        assert_ne!(group.find_primary(5), HOME);
+        for agent in group.agents.clone() {
+            let start = group.simulation.now();
+            let request = group.simulation.submit_rotation(&agent, RotateRequest::emergency(false));
+            while !group.simulation.is_request_finished(request) {
+                group.run_interval();
+            }
+            let elapsed = group.simulation.now().duration_since(start);
+            let reply = group.simulation.wait_for_reply(request).unwrap();
+            let info = BatchResults::<AgentInfo>::try_from(reply).unwrap().remove(0).unwrap();
+
+            assert_eq!(info.witnessed, is_witnessed, "{fault:?}");
+            assert_eq!(elapsed.as_secs(), if is_witnessed { 0 } else { 2 }, "{fault:?}");
+            if is_witnessed {
+                assert!(group.measure_longest_wait(SECOND / 2) < SECOND, "{fault:?}");
+            }
+        }
+    }
 }
