@@ -24,7 +24,7 @@ The last needs no new trust, because cosigners already knew when another hub's b
 Cosigners submit too, so their timeouts did not have to grow: an aggregator ignores what it has published.
 
 Three attacks shaped the rules. An aggregator could drop submissions, which costs the timeout of 1 s. It could publish and then exhaust its quota at other hubs, so
-the submitter checks again after a minute. A submitter could have false events stored under another hub's name, which a byte rate and one version per event bound.
+the submitter checked again after a minute, which [a review](scale-review.md#aggregation) has replaced. A submitter could have false events stored under another hub's name, which a byte rate and one version per event bound.
 That rate lets a dishonest hub place about 1.4 GiB per retention beside its own 1 GiB.
 
 ## Results
@@ -87,7 +87,7 @@ With aggregation and the cheaper links, the hubs used 5.06 ms of CPU per message
 The rotations added nothing measurable: 6.77 ms before them, while links were still opening. The revocation p99 was 717 ms at 121 hubs, and **22 s** at 1,000, where a starved machine collapsed.
 
 At 121 hubs, 249 of 4,304 rotations returned unwitnessed. 212 of them were on the throttled machine, whose hubs logged that they were too slow. A hub that has handed over signs no notice,
-so we attribute them to that, and the other 37 to the restores. We did not match single rotations.
+so we attribute them to that, and the other 37 to the restores. We did not match single rotations. [That inference was wrong](scale-review.md#unwitnessed-rotations).
 
 ## Not done
 

@@ -55,3 +55,37 @@ fn change_by_another_copy_forks_no_log_while_the_displaced_copy_runs() {
         assert_eq!(states, expected, "is_move = {is_move}, reaches_primary = {reaches_primary}");
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 88.2: replace_secret = false, has_claimed = false")]
+fn emergency_rotation_after_a_lost_link_displaces_a_copy_that_attached_meanwhile() {
+    for (replace_secret, has_claimed) in
+        [(true, false), (true, true), (false, false), (false, true)]
+    {
+        let (mut simulation, alice, bob) = start_with_agents();
+        simulation.isolate_host(NODE);
+        simulation.run_for(30 * SECOND);
+        let copy = alice.on_node(clone_node(&mut simulation, true));
+        simulation.start_host(Host::Node(copy.node));
+        simulation.wait_for_state(&copy, AgentState::Attached);
+        if has_claimed {
+            assert_messages_flow(&mut simulation, &copy, &bob);
+        }
+        // The original reaches only the cosigners' lookup service.
+        simulation.filter_frames(FrameAction::Hold, |sender, _, frame| {
+            sender == NODE && matches!(frame, Frame::Session(_))
+        });
+        simulation.heal_partitions();
+
+        let request = RotateRequest::emergency(replace_secret);
+        simulation.submit_command(alice.node, build_rotation_of_all(request, WAIT));
+        simulation.run_for(15 * SECOND);
+        simulation.clear_frame_filter();
+
+        let case = format!("replace_secret = {replace_secret}, has_claimed = {has_claimed}");
+        let states = get_stable_states(&mut simulation, [&alice, &copy]);
+        assert_eq!(states, [AgentState::Attached, AgentState::Conflict], "bug 88.2: {case}");
+        assert_eq!(simulation.get_agent_info(&alice).fence > 0, has_claimed, "{case}");
+        simulation.check_promises().unwrap();
+    }
+}

@@ -1,0 +1,28 @@
+# 88.2 An emergency rotation after a lost link leaves the agent to a copy
+
+State: open
+
+## Found by
+
+A model's [review](../scale-review.md).
+
+## Symptom
+
+A node lost its link, and a copy with the secret attached. The node then made an emergency rotation through the cosigners. The copy recovered and kept the agent, and the node entered `conflict`.
+
+## Cause
+
+A displaced process stopped only for an emergency rotation that raised the fence, or for a later attach. Such a rotation no longer raises the fence, and the node could not yet attach.
+
+With `--replace-secret` the node wins. Otherwise `zoweave agent recover` ends the conflict. The old key is revoked in both cases, and a copy without the secret cannot recover.
+
+## Failed attempt
+
+We let `StaleLog` count any emergency rotation as superseding while no process had attached with a later key. That fixed this case. But a restored node then entered `conflict` when a peer brought back
+its own lost rotation, which `peer_brings_back_a_rotation_that_the_group_and_the_node_have_lost` forbids.
+
+To tell those apart, the statement must say that it was signed while detached, or the cosigners must report another process's attachment before the node signs.
+
+## Tests
+
+`crates/sim/tests/scripted/identity/failover_clones.rs`: `emergency_rotation_after_a_lost_link_displaces_a_copy_that_attached_meanwhile` is an expected failure.
