@@ -1,6 +1,8 @@
 //! Bulk logins and rotations, which must not delay the agents that have work.
 
+use std::cell::Cell;
 use std::num::NonZeroUsize;
+use std::rc::Rc;
 
 use zoweave_protocol::wire::group::{GroupBody, GroupFrame, GroupReply};
 use zoweave_protocol::wire::session::LoginPurpose;
@@ -65,22 +67,43 @@ fn idle_agents_log_in_slowly_while_rounds_are_slow() {
     create_agents(&mut simulation, AGENT_COUNT);
     simulation.run_for(2 * SECOND);
     simulation.restart_host(NODE, StopKind::Kill);
-    while !(1..AGENT_COUNT).contains(&count_attached_agents(&mut simulation)) {
-        simulation.run_for(SECOND / 200);
+    // A status query takes time, in which further batches would attach before the slowdown.
+    let (reply_count, mut login_count) = (Rc::new(Cell::new(0)), 0);
+    let shared_count = reply_count.clone();
+    simulation.set_frame_filter(move |_, _, frame| {
+        match frame {
+            Frame::Session(SessionFrame::Login(logins)) => login_count += logins.len(),
+            Frame::Session(SessionFrame::LoginReplies(replies)) => {
+                shared_count.set(shared_count.get() + replies.len())
+            }
+            Frame::Session(SessionFrame::GrantLogins { max_count, .. })
+                if shared_count.get() > 0 =>
+            {
+                let open_count = login_count - shared_count.get() + *max_count as usize;
+                assert!(open_count <= 512, "{open_count} logins exceed the window of 512");
+            }
+            _ => {}
+        }
+        FrameAction::Deliver
+    });
+    // The first 512 logins need no grant.
+    while reply_count.get() <= 512 {
+        simulation.run_for(SECOND / 1000);
     }
 
     let sync_latency = &mut simulation.timing_mut().sync_latency;
     let usual_latency = std::mem::replace(sync_latency, SECOND / 40..=SECOND / 40);
-    let initial_count = count_attached_agents(&mut simulation);
     simulation.run_for(SECOND / 4);
     let granted_count = count_attached_agents(&mut simulation);
-    let early_count = granted_count - initial_count;
-    assert!(early_count <= 512 + 600 / 8, "{early_count} logins exceed the window and the pace");
     simulation.run_for(2 * SECOND);
     let paced_count = count_attached_agents(&mut simulation) - granted_count;
     assert!((1..600).contains(&paced_count), "{paced_count} logins");
-    assert!(early_count + paced_count < 512 + 600, "{early_count} and {paced_count} logins");
+    assert!(
+        granted_count + paced_count < AGENT_COUNT * 3 / 4,
+        "{granted_count} and {paced_count} logins"
+    );
 
+    simulation.clear_frame_filter();
     simulation.timing_mut().sync_latency = usual_latency;
     simulation.run_for(3 * SECOND);
     assert_eq!(count_attached_agents(&mut simulation), AGENT_COUNT);
