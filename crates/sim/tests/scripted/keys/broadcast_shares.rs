@@ -240,7 +240,8 @@ fn flood_forks(simulation: &mut Simulation, node: usize) -> Vec<Agent> {
     let agents =
         Vec::from_iter((0..19).map(|index| simulation.create_agent(node, &format!("fork{index}"))));
     agents.iter().for_each(|agent| fork_agent(simulation, agent));
-    wait_for_evidence_in_group(simulation, &agents[18]);
+    // A member also has the evidence that another has published, so one agent's proves nothing.
+    agents.iter().for_each(|agent| wait_for_evidence_in_group(simulation, agent));
     agents
 }
 
