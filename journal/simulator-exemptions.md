@@ -29,7 +29,7 @@ in how many seeds each did. Narrowing them failed none of seeds 0 to 1,999.
 | Twice the largest offset of any clock, ever; `restored` after a fast clock | The range of the two nodes' offsets since the message or its task. For `rollback`, that of the home hubs. | `ClockError` |
 | Late outcome after a start, pause or clock step | Unchanged: it is P4's bound. The documented minute after a long downtime was added. | `UnconfirmedDowntime` |
 | Order after a sender's restore or clone; pools | Unchanged. Pools are bug 5.16. | `OrderAcrossOutboxes`, `OrderInPool` |
-| A confirmed access rule is lost | Only if as many hubs as a group's majority were removed, or restored since the rule's command; or if the run's restores set no mark, and the node replaces its secret. | `RuleLostByMajority`, `RuleLostByUnnoticedRollback` |
+| A confirmed access rule is lost | Only if its node was restored since the rule's command. In addition, as many hubs as a group's majority were removed or restored since then; or the run's restores set no mark, and the node replaces its secret. | `RuleLostByMajority`, `RuleLostByUnnoticedRollback` |
 | Any alert without an agent | `hub_clone` always fails, and `restored` needs a restore or a clone. Four health alerts of hubs stay unchecked. | `UncheckedHealthAlert` |
 | Late `restored`; `unconfirmed` after a lost attach | Unchanged | `LateRestoreAlert`, `LostAttach`, `UnconfirmedAfterGroupLoss` |
 | Falling mail fence, or an epoch without its predecessor | The cosigners' restore must follow the grant. | `EpochLostByAllSigners` |

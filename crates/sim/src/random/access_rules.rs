@@ -32,6 +32,8 @@ struct RuleChange {
     node: usize,
     rule: AccessRule,
     history_length: usize,
+    /// These hubs had left the federation before the change, so none of them stored it.
+    removed_hubs: Vec<usize>,
     /// The request for its confirmation, until the run's end.
     request: Option<RequestId>,
 }
@@ -57,7 +59,11 @@ impl Driver {
         let history_length = self.simulation.history().records().len();
         self.simulation.submit_command(node, ContactsCommand::SetAccessRule(rule.clone()));
         let request = self.simulation.submit_command(node, ContactsCommand::ConfirmAccessState);
-        let change = RuleChange { node, rule, history_length, request: Some(request) };
+        let members = self.list_member_hubs();
+        let removed_hubs =
+            (0..self.simulation.hub_count()).filter(|hub| !members.contains(hub)).collect();
+        let change =
+            RuleChange { node, rule, history_length, removed_hubs, request: Some(request) };
         self.rule_changes.changes.push(change);
     }
 
@@ -98,11 +104,18 @@ impl Driver {
             if !is_confirmed || self.has_rule(&change) {
                 continue;
             }
-            if self.may_have_lost_majority(change.history_length) {
+            // Otherwise the node's own store must have the rule, whatever its hubs have lost.
+            let is_node_restored =
+                self.simulation.build_model().get_host(Host::Node(change.node)).restore_index
+                    > change.history_length;
+            if is_node_restored && self.may_have_lost_majority(&change) {
                 self.count_exemption(Exemption::RuleLostByMajority);
                 continue;
             }
-            if !self.has_restore_marks() && self.rule_changes.rekeyed_nodes.contains(&change.node) {
+            if is_node_restored
+                && !self.has_restore_marks()
+                && self.rule_changes.rekeyed_nodes.contains(&change.node)
+            {
                 self.count_exemption(Exemption::RuleLostByUnnoticedRollback);
                 continue;
             }
@@ -119,11 +132,12 @@ impl Driver {
         rules.items.contains(&change.rule)
     }
 
-    /// Whether as many hubs as a group's majority were removed, or restored after `history_length` records.
-    fn may_have_lost_majority(&self, history_length: usize) -> bool {
+    /// Whether as many hubs as a group's majority were removed or restored after `change`.
+    fn may_have_lost_majority(&self, change: &RuleChange) -> bool {
         let (model, members) = (self.simulation.build_model(), self.list_member_hubs());
         let is_lost = |hub: &usize| {
-            !members.contains(hub) || model.get_host(Host::Hub(*hub)).restore_index > history_length
+            (!members.contains(hub) && !change.removed_hubs.contains(hub))
+                || model.get_host(Host::Hub(*hub)).restore_index > change.history_length
         };
         2 * (0..self.simulation.hub_count()).filter(is_lost).count()
             > members.len().min(MAX_GROUP_SIZE)
