@@ -405,6 +405,9 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [73.3](73.3-thief-learns-of-other-agents-mail.md) A thief of one agent learns which other agents have mail
 - [73.4](73.4-forged-attachment-is-resumed.md) An honest primary resumes a forged attachment
 - [83.1](83.1-cold-start-under-acting-primary.md) An agent at an acting primary gets no notice after a cold start
+- [86.1](86.1-primary-deletes-access-entries.md) A dishonest primary erases a block at all members
+- [86.2](86.2-node-misses-rule-behind-primary.md) A node that reaches only its primary misses a rule from before the upgrade
+- [86.3](86.3-former-group-lifts-block.md) A thief lifts a block through the group that the node has left
 - [87.1](87.1-delegate-splices-its-chain.md) A delegate can replace, add and omit the links above its own
 - [87.2](87.2-forged-link-delays-delegates.md) A stranger's forged link delays the lookup of a delegator
 - [87.3](87.3-sub-agent-evades-access-rules.md) A sub-agent accepts the senders that its parent blocks

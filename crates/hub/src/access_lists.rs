@@ -16,9 +16,11 @@ use zoweave_protocol::{Digest, HubId, InvitationId};
 use zoweave_runtime::{LinkId, Store};
 
 use crate::access_pages::{
-    Page, compute_page_index, derive_key_range, derive_page_key, scan_retained_entries,
+    MemberCopy, Page, compute_page_index, derive_key_range, derive_page_key, scan_retained_entries,
 };
+use crate::access_relay::{AccessRelay, PageRequest};
 use crate::limits::Limit;
+use crate::links::LinkRole;
 use crate::lookup::Limiter;
 use crate::views::{BatchIndex, RecordKind, Views, measure_value};
 use crate::{Context, Event};
@@ -40,6 +42,7 @@ pub(crate) struct AccessLists {
     links: BTreeMap<LinkId, NodeLink>,
     /// Whether a request may have become executable.
     is_due: bool,
+    relay: AccessRelay,
 }
 
 struct NodeLink {
@@ -66,11 +69,30 @@ impl AccessLists {
         link: LinkId,
         frame: AccessFrame,
     ) {
-        let (number, list, entries) = match frame {
-            AccessFrame::Read { number, list } => (number, list, None),
-            AccessFrame::Write { number, list, entries } => (number, list, Some(entries)),
+        let role = context.links.get_role(link);
+        let (number, list, copy_token, entries) = match frame {
+            AccessFrame::Read { number, list, copy_token } => (number, list, copy_token, None),
+            AccessFrame::Write { number, list, copy_token, entries } => {
+                (number, list, copy_token, Some(entries))
+            }
+            AccessFrame::ReadMemberPage { member, list, after } if role == Some(LinkRole::Node) => {
+                return self.relay.start_read(context, link, member, PageRequest { list, after });
+            }
+            AccessFrame::ForwardedRead { reader, list, after }
+                if matches!(role, Some(LinkRole::InboundHub(_))) =>
+            {
+                let (entries, next) = read_local_page(&context.io.store, views, list, after);
+                let page = AccessFrame::ForwardedPage { reader, list, entries, next };
+                return context.io.send_early(link, EarlyFrame::new(page));
+            }
+            AccessFrame::ForwardedPage { reader, list, entries, next }
+                if let Some(LinkRole::OutboundHub(hub)) = role =>
+            {
+                return self.relay.relay_page(context, (LinkId(reader), hub, list), entries, next);
+            }
             AccessFrame::ReadPage { list, after } if limiter.admit_request(context, link, 1) => {
-                let page = read_local_page(&context.io.store, views, list, after);
+                let (entries, next) = read_local_page(&context.io.store, views, list, after);
+                let page = AccessFrame::Page { entries, next };
                 limiter.charge_reply(context, link, &page);
                 return context.io.send_early(link, EarlyFrame::new(page));
             }
@@ -81,10 +103,12 @@ impl AccessLists {
             }
             _ => return context.reject_frame(link, "Access"),
         };
-        self.add_request(context, link, Request { number, list, entries, execution: None });
+        let request = Request { number, list, entries, execution: None };
+        self.add_request(context, link, request, copy_token);
     }
 
     pub fn handle_event(&mut self, context: &mut Context, views: &Views, event: &Event) {
+        self.relay.handle_event(context, event);
         match *event {
             Event::LinkClosed { link } => _ = self.links.remove(&link),
             Event::ViewChanged { .. } => self.is_due = true,
@@ -122,7 +146,13 @@ impl AccessLists {
         }
     }
 
-    fn add_request(&mut self, context: &mut Context, link: LinkId, request: Request) {
+    fn add_request(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        request: Request,
+        copy_token: Option<Digest>,
+    ) {
         let home = context.links.get_node_home(link);
         let invitation = home.and_then(|home| context.links.get_invitation_from(home, link));
         let Some((home, invitation)) = home.zip(invitation) else {
@@ -138,6 +168,10 @@ impl AccessLists {
         if let Err(error) = check {
             context.reject_link(link, error);
         } else if context.charge_reads(link, READS_PER_REQUEST + entries.len()) {
+            if let Some(token) = copy_token {
+                let copy = MemberCopy::new(request.list, home, invitation, token);
+                return serve_member_copy(context, link, &copy, request);
+            }
             let node = NodeLink { home, invitation, requests: VecDeque::new() };
             self.links.entry(link).or_insert(node).requests.push_back(request);
             self.is_due = true;
@@ -164,15 +198,9 @@ impl NodeLink {
                 context.io.send_early(link, EarlyFrame::new(answer));
                 continue;
             }
-            let (own, others) = self.read_list(&context.io.store, views, list);
-            if !context.charge_reads(link, own.len() + others.len()) {
+            let entries = self.read_list(&context.io.store, views, list);
+            if !send_entries(context, link, number, entries) {
                 return self.requests.clear();
-            }
-            let own = split_into_batches(own).map(|entries| (entries, true, false));
-            let others = split_into_batches(others).map(|entries| (entries, false, false));
-            for (entries, is_own, is_last) in own.chain(others).chain([(Vec::new(), false, true)]) {
-                let answer = AccessFrame::Entries { number, entries, is_own, is_last };
-                context.io.send_early(link, EarlyFrame::new(answer));
             }
         }
     }
@@ -194,6 +222,40 @@ impl NodeLink {
         }
         (own, others)
     }
+}
+
+fn serve_member_copy(context: &mut Context, link: LinkId, copy: &MemberCopy, request: Request) {
+    let Request { number, entries, .. } = request;
+    let Some(entries) = entries else {
+        send_entries(context, link, number, copy.read_entries(&context.io.store));
+        return;
+    };
+    let Some(payer) = context.links.get_invitation(link) else { return };
+    let results = entries.iter().map(|entry| copy.write_entry(&mut context.io.store, payer, entry));
+    let result = results.fold(Ok(()), Result::and);
+    if let Err(error) = &result {
+        tracing::warn!(invitation = %payer, %error, "cannot store a node's access entry");
+    }
+    context.io.send(link, AccessFrame::Written { number, is_stored: result.is_ok() });
+}
+
+/// Answers the read `number`. Returns false if it has closed `link` instead.
+fn send_entries(
+    context: &mut Context,
+    link: LinkId,
+    number: u64,
+    (own, others): (Vec<SealedEntry>, Vec<SealedEntry>),
+) -> bool {
+    if !context.charge_reads(link, own.len() + others.len()) {
+        return false;
+    }
+    let own = split_into_batches(own).map(|entries| (entries, true, false));
+    let others = split_into_batches(others).map(|entries| (entries, false, false));
+    for (entries, is_own, is_last) in own.chain(others).chain([(Vec::new(), false, true)]) {
+        let answer = AccessFrame::Entries { number, entries, is_own, is_last };
+        context.io.send_early(link, EarlyFrame::new(answer));
+    }
+    true
 }
 
 /// Returns whether all entries were within the limits. A page that does not grow always is.
@@ -246,7 +308,7 @@ fn read_local_page(
     views: &Views,
     list: Digest,
     after: Option<AccessCursor>,
-) -> AccessFrame {
+) -> (Vec<SealedEntry>, Option<AccessCursor>) {
     let (mut entries, range) = (Vec::new(), derive_key_range(list));
     let (first_home, first_start, retained_after) = match after {
         None => (Some(HubId::MIN), Bound::Included(*range.start()), None),
@@ -268,7 +330,7 @@ fn read_local_page(
         {
             entries.extend(Page::from_record(list, Some(&record)).into_entries());
             if entries.len() >= MIN_PAGE_ENTRY_COUNT {
-                return AccessFrame::Page { entries, next: Some(AccessCursor::Log { home, key }) };
+                return (entries, Some(AccessCursor::Log { home, key }));
             }
         }
     }
@@ -278,5 +340,5 @@ fn read_local_page(
     let next = last_row
         .map(|&((writer, slot), _)| AccessCursor::Retained { writer: InvitationId(writer), slot });
     entries.extend(rows.into_iter().map(|(_, entry)| entry));
-    AccessFrame::Page { entries, next }
+    (entries, next)
 }

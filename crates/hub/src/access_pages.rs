@@ -1,7 +1,7 @@
 //! The stored form of access lists: pages, which are records of a quorum log, and retained entries.
 //!
 //! A group can lose its log. A member therefore retains, outside any log, each entry that a copy or a
-//! reset removes from its own.
+//! reset removes from its own. The retained entries also include each [`MemberCopy`].
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, RangeInclusive};
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use zoweave_protocol::wire::access::{MAX_ACCESS_ENTRY_BYTES, SealedEntry};
 use zoweave_protocol::wire::feed::LogRecord;
 use zoweave_protocol::{Digest, HubId, InvitationId, codec};
-use zoweave_runtime::store::{Account, AccountKind, Migration, Usage};
+use zoweave_runtime::store::{Account, AccountKind, AdmissionError, Migration, Usage};
 use zoweave_runtime::{Store, Table};
 
 use crate::table_ids;
@@ -21,6 +21,8 @@ const PAGE_COUNT: u16 = 1024;
 const KEY_MARKER: &[u8; 6] = b"access";
 /// Per group: ten times the rules that a node admits.
 const RETENTION_QUOTA: Usage = Usage { item_count: 1 << 20, ..Usage::MAX };
+/// For all member copies of one invitation: over twice the rules that a node admits.
+const COPY_QUOTA: Usage = Usage { item_count: 1 << 18, ..Usage::MAX };
 
 /// The writer and the slot.
 pub(crate) type RetainedKey = ([u8; 8], Digest);
@@ -86,6 +88,72 @@ impl Page {
     }
 }
 
+/// The entries of one list that a node has written to this hub directly. No primary can change them.
+pub(crate) struct MemberCopy {
+    list: Digest,
+    writer: [u8; 8],
+}
+
+impl MemberCopy {
+    /// The home hub can issue any invitation but lacks `token`, and a thief of the list's key has only that.
+    pub fn new(list: Digest, home: HubId, invitation: InvitationId, token: Digest) -> Self {
+        Self { list, writer: derive_writer(&(home, invitation, token)) }
+    }
+
+    /// Returns the entries of this copy, and the list's other retained entries.
+    pub fn read_entries(&self, store: &Store) -> (Vec<SealedEntry>, Vec<SealedEntry>) {
+        let (mut own, mut others) = (Vec::new(), Vec::new());
+        for ((writer, _), entry) in scan_retained_entries(store, self.list, None, usize::MAX) {
+            if writer == self.writer { &mut own } else { &mut others }.push(entry);
+        }
+        (own, others)
+    }
+
+    /// `payer` is the invitation to which the limits of the writer's link apply.
+    pub fn write_entry(
+        &self,
+        store: &mut Store,
+        payer: InvitationId,
+        entry: &SealedEntry,
+    ) -> Result<(), AdmissionError> {
+        let account = build_root_account().child(AccountKind("member copies"), &payer.0);
+        let (account, key) = (account.with_quota(COPY_QUOTA), (self.list, self.writer, entry.slot));
+        if !entry.ciphertext.is_empty() {
+            return merge_retained_entry(store, &account, key, entry);
+        }
+        if store.get(&RETAINED_ENTRIES, &key).is_some_and(|it| it.revision <= entry.revision) {
+            store.delete(&RETAINED_ENTRIES, &key);
+            store.release_account(&account, MAX_ACCESS_ENTRY_BYTES as u64);
+        }
+        Ok(())
+    }
+}
+
+fn derive_writer(source: &impl Serialize) -> [u8; 8] {
+    *Digest::hash_bytes(&codec::encode(source)).0.first_chunk().expect("a digest has 32 bytes")
+}
+
+fn build_root_account() -> Account {
+    Account::root().child(AccountKind("access lists"), &())
+}
+
+fn merge_retained_entry(
+    store: &mut Store,
+    account: &Account,
+    key: (Digest, [u8; 8], Digest),
+    entry: &SealedEntry,
+) -> Result<(), AdmissionError> {
+    let stored_revision = store.get(&RETAINED_ENTRIES, &key).map(|stored| stored.revision);
+    if stored_revision.is_none() {
+        store.check_admission(account, MAX_ACCESS_ENTRY_BYTES as u64)?;
+        store.charge_account(account, MAX_ACCESS_ENTRY_BYTES as u64);
+    }
+    if stored_revision < Some(entry.revision) {
+        store.put(&RETAINED_ENTRIES, &key, entry);
+    }
+    Ok(())
+}
+
 pub(crate) fn compute_page_index(slot: Digest) -> u16 {
     u16::from_be_bytes([slot.0[0], slot.0[1]]) / (u16::MAX / PAGE_COUNT + 1)
 }
@@ -118,26 +186,20 @@ pub(crate) fn retain_entries(
     let Ok(page @ Page { list, .. }) = codec::decode(&removed.value) else { return };
     let replacement = Page::from_record(list, replacement);
     // A primary can name any invitation, so each group has its own rows and its own share.
-    let mut writer = [0; 8];
-    writer.copy_from_slice(&Digest::hash_bytes(&codec::encode(&(home, removed.owner))).0[..8]);
-    let account = Account::root().child(AccountKind("access lists"), &());
-    let account = account.child(AccountKind("group"), &home).with_quota(RETENTION_QUOTA);
+    let writer = derive_writer(&(home, removed.owner));
+    let account =
+        build_root_account().child(AccountKind("group"), &home).with_quota(RETENTION_QUOTA);
     for entry in page.into_entries() {
-        let key = (list, writer, entry.slot);
         if replacement.get_revision(&entry.slot) >= Some(entry.revision)
             || entry.ciphertext.len() > MAX_ACCESS_ENTRY_BYTES
         {
             continue;
         }
-        match store.get(&RETAINED_ENTRIES, &key) {
-            Some(stored) if stored.revision >= entry.revision => continue,
-            Some(_) => {}
-            None => match store.check_admission(&account, MAX_ACCESS_ENTRY_BYTES as u64) {
-                Ok(()) => store.charge_account(&account, MAX_ACCESS_ENTRY_BYTES as u64),
-                Err(error) => return tracing::warn!(%home, %error, "cannot retain an access entry"),
-            },
+        if let Err(error) =
+            merge_retained_entry(store, &account, (list, writer, entry.slot), &entry)
+        {
+            return tracing::warn!(%home, %error, "cannot retain an access entry");
         }
-        store.put(&RETAINED_ENTRIES, &key, &entry);
     }
 }
 
@@ -207,6 +269,25 @@ mod tests {
             retain_entries(&mut store, home, &record, None);
         }
         assert_eq!(list_retained_entries(&store).len(), 3);
+    }
+
+    #[test]
+    fn member_copy_changes_only_with_its_invitation_and_token() {
+        let (mut store, entry) = (Store::in_memory(), build_entry(1, 2, "sealed"));
+        let build_copy = |invitation, token| MemberCopy::new(LIST, HubId::MIN, invitation, token);
+        let (copy, payer) = (build_copy(InvitationId::MIN, Digest::MIN), InvitationId::MIN);
+        copy.write_entry(&mut store, payer, &entry).unwrap();
+        for (invitation, token) in
+            [(InvitationId::MIN, Digest::MAX), (InvitationId::MAX, Digest::MIN)]
+        {
+            for entry in [build_entry(1, 3, "forged"), build_entry(1, 3, "")] {
+                build_copy(invitation, token).write_entry(&mut store, payer, &entry).unwrap();
+            }
+        }
+        assert_eq!(copy.read_entries(&store), (vec![entry], Vec::new()));
+        copy.write_entry(&mut store, payer, &build_entry(1, 2, "")).unwrap();
+        assert_eq!(list_retained_entries(&store), []);
+        assert_eq!(store.get_usage(&build_root_account()).item_count, 0);
     }
 
     #[test]

@@ -4,6 +4,7 @@
 
 mod access_lists;
 mod access_pages;
+mod access_relay;
 pub mod broadcast;
 mod clocks;
 pub mod command;

@@ -6,8 +6,8 @@
 //! | Part | Job |
 //! |---|---|
 //! | [`ListKeys`] | Selects the lists, and says which is trusted. |
-//! | [`LoggedLists`], [`Confirmations`] | Read and write them through each primary. |
-//! | [`MemberReads`] | Reads what only single hubs have. |
+//! | [`LoggedLists`], [`Confirmations`] | Read and write them through each primary, and at the standby members. |
+//! | [`MemberReads`], [`GroupReads`] | Read what only single hubs have. |
 //! | [`PendingRules`] | Holds rules that a thief may have written. |
 //! | [`JournalExchanges`] | Reads and appends to the journal. |
 //! | [`StartUp`] | Decides when the node has read enough. |
@@ -15,7 +15,7 @@
 use std::collections::BTreeSet;
 
 use zoweave_client::types::{AccessRule, Address, ApiError, ErrorCode};
-use zoweave_protocol::wire::access::AccessFrame;
+use zoweave_protocol::wire::access::{AccessFrame, AccessKey};
 use zoweave_protocol::{AlertKind, Instant};
 use zoweave_runtime::{LinkId, RequestId};
 
@@ -24,13 +24,14 @@ use super::confirmations::Confirmations;
 use super::entries::{
     describe_loss, get_joined_hub, is_revocation, list_entries, read_entry, store_entry,
 };
+use super::group_reads::GroupReads;
 use super::journal_exchanges::JournalExchanges;
 use super::list_keys::ListKeys;
 use super::logged_lists::{ListContents, ListRole, LoggedLists};
 use super::member_reads::MemberReads;
 use super::migrations::token_inventory::TokenInventories;
 use super::pending_rules::PendingRules;
-use super::start_up::{Sources, StartUp, is_restored};
+use super::start_up::{Sources, StartUp, is_restored, needs_member_reads};
 use super::unverified_sends;
 use crate::access_journal::{AccessChange, AccessEntry};
 use crate::identity::Identity;
@@ -42,7 +43,11 @@ pub(crate) struct AccessList {
     logged_lists: LoggedLists,
     confirmations: Confirmations,
     member_reads: MemberReads,
+    group_reads: GroupReads,
     pending_rules: PendingRules,
+    /// Announcements of a key from member copies, until a log has returned the list. A member may lack
+    /// the revocation of the secret that has proved them.
+    held_announcements: Vec<AccessEntry>,
     journal: JournalExchanges,
     start_up: StartUp,
     token_inventories: TokenInventories,
@@ -57,7 +62,9 @@ impl AccessList {
             logged_lists: LoggedLists::default(),
             confirmations: Confirmations::default(),
             member_reads: MemberReads::default(),
+            group_reads: GroupReads::default(),
             pending_rules: PendingRules::default(),
+            held_announcements: Vec::new(),
             journal: JournalExchanges::default(),
             start_up: StartUp::new(identity),
             token_inventories: TokenInventories::default(),
@@ -112,15 +119,25 @@ impl AccessList {
         link: LinkId,
         frame: AccessFrame,
     ) {
-        if let AccessFrame::Page { entries, next } = frame {
-            if let Some(key) = self.keys.current_key()
-                && self.member_reads.record_page(context, link, key.derive_list_id(), next)
-            {
-                let entries = entries.iter().filter_map(|sealed| key.open_entry(sealed)).collect();
-                self.merge_current_list(context, identity, entries);
+        let current_list = || self.keys.current_key().map(AccessKey::derive_list_id);
+        let entries = match frame {
+            AccessFrame::Page { entries, next } => current_list()
+                .is_some_and(|list| self.member_reads.record_page(context, link, list, next))
+                .then_some(entries),
+            AccessFrame::MemberPage { member, list, entries, next } => (Some(list)
+                == current_list()
+                && self.group_reads.record_page(context, (link, member, list), next))
+            .then_some(entries),
+            _ => {
+                if let Some(list) = self.logged_lists.handle_frame(context, link, frame) {
+                    self.merge_logged_list(context, identity, list);
+                }
+                return;
             }
-        } else if let Some(list) = self.logged_lists.handle_frame(context, link, frame) {
-            self.merge_logged_list(context, identity, list);
+        };
+        if let Some((entries, key)) = entries.zip(self.keys.current_key()) {
+            let entries = entries.iter().filter_map(|sealed| key.open_entry(sealed)).collect();
+            self.merge_current_list(context, identity, entries);
         }
     }
 
@@ -184,6 +201,7 @@ impl AccessList {
             context.access_rules.is_awaiting_list |= !was_trusted || is_restored(store);
             self.start_up.restart_read();
             self.member_reads.cancel_reads(context);
+            self.group_reads = GroupReads::default();
             // No later read returns these rules, and nothing has shown that a thief wrote them.
             let rules = self.pending_rules.take_rules();
             if was_trusted {
@@ -225,8 +243,15 @@ impl AccessList {
 
     fn read_lists(&mut self, context: &mut Context, links: &Links, identity: &Identity) {
         self.logged_lists.start_reads(context, links, self.keys.lists());
-        let needs_members =
-            is_restored(&context.io.store) || self.logged_lists.has_incomplete_list();
+        if let Some(key) = self.keys.current_key().filter(|_| self.start_up.is_awaiting_majority())
+        {
+            let is_merged = |link| self.logged_lists.has_read_current_list(link);
+            self.group_reads.flush(context, links, key.derive_list_id(), is_merged);
+            if self.group_reads.is_complete() {
+                self.start_up.record_majority_read();
+            }
+        }
+        let needs_members = needs_member_reads(&context.io.store, &self.logged_lists);
         context.access_rules.awaited_hub = match self.keys.current_key().filter(|_| needs_members) {
             Some(key) => self.member_reads.flush(context, links, identity, key.derive_list_id()),
             None => {
@@ -236,7 +261,7 @@ impl AccessList {
         };
         let (start_up, sources) = self.borrow_start_up(links, identity);
         start_up.finish_read(context, sources);
-        self.apply_pending_rules(context, identity);
+        self.apply_pending_rules(context, links, identity);
         context.access_rules.is_awaiting_list = self.keys.has_unread_list()
             || (context.access_rules.is_awaiting_list
                 && (!self.start_up.has_read_own_groups()
@@ -255,7 +280,7 @@ impl AccessList {
         (start_up, Sources { links, identity, keys, logged_lists, member_reads })
     }
 
-    fn apply_pending_rules(&mut self, context: &mut Context, identity: &Identity) {
+    fn apply_pending_rules(&mut self, context: &mut Context, links: &Links, identity: &Identity) {
         if self.pending_rules.is_empty()
             && !context.access_rules.has_provisional_blocks()
             && !self.keys.has_unrevoked_lists()
@@ -268,8 +293,12 @@ impl AccessList {
         {
             // A former list's blocks apply until this point, since the current list may repeat them.
             context.access_rules.discard_provisional_blocks();
-            let lists =
-                self.logged_lists.has_read_all_lists().then(|| self.keys.take_unrevoked_lists());
+            // Only the group to which an agent has moved may have a former list's revocation.
+            let (start_up, sources) = self.borrow_start_up(links, identity);
+            let has_all_revocations = sources.logged_lists.has_read_all_lists()
+                && (!is_restored(&context.io.store)
+                    || start_up.check_agent_groups(context, sources));
+            let lists = has_all_revocations.then(|| self.keys.take_unrevoked_lists());
             let (entries, revocations) = lists.flatten().unwrap_or_default();
             self.merge_current_list(context, identity, entries);
             let rules = self.pending_rules.take_rules();
@@ -296,11 +325,20 @@ impl AccessList {
         &mut self,
         context: &mut Context,
         identity: &Identity,
-        list: ListContents,
+        mut list: ListContents,
     ) {
+        if list.is_complete.is_none() && self.start_up.is_awaiting_log() {
+            let is_announcement = |entry: &mut AccessEntry| {
+                matches!(entry.change, AccessChange::KeyGeneration { .. })
+            };
+            self.held_announcements.extend(list.entries.extract_if(.., is_announcement));
+        }
         match list.role {
             ListRole::Current => {
-                self.start_up.record_log_read(context, list.is_complete);
+                if let Some(is_complete) = list.is_complete {
+                    self.start_up.record_log_read(context, is_complete);
+                    list.entries.append(&mut self.held_announcements);
+                }
                 self.merge_current_list(context, identity, list.entries);
             }
             ListRole::Former => {

@@ -1,7 +1,10 @@
-//! The node's access lists in the quorum logs of its groups.
+//! The node's access lists in the quorum logs of its groups, and their member copies.
 //!
 //! On each link to a primary, the node reads each list, and then writes what that lacks, one request at
 //! a time. A link that closes takes its state with it, so no request is ever repeated.
+//!
+//! A primary can omit or delete the log's entries. So the node does the same on each standby link, with
+//! a copy that only this member stores. Such a copy confirms nothing.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -38,10 +41,10 @@ pub(super) struct ListContents {
     pub role: ListRole,
     /// Omits most of those that the store has.
     pub entries: Vec<AccessEntry>,
-    /// The link's invitation has written this many of the first `entries`.
+    /// The link's invitation has written this many of the first `entries` to the log.
     pub own_entry_count: usize,
-    /// Whether the log has [`COMPLETION_MARKER`].
-    pub is_complete: bool,
+    /// Whether the log has [`COMPLETION_MARKER`]. Absent for a member copy.
+    pub is_complete: Option<bool>,
 }
 
 #[derive(Default)]
@@ -55,6 +58,8 @@ pub(super) struct LoggedLists {
 
 struct ListCopy {
     key: AccessKey,
+    /// Present for a member copy.
+    copy_token: Option<Digest>,
     state: CopyState,
     /// By slot, so that a write changes few pages. Those with `true` end the trust in another list, and so
     /// follow the rules from that list.
@@ -90,20 +95,27 @@ impl LoggedLists {
         lists: &BTreeMap<(ListRole, Digest), AccessKey>,
     ) {
         let now = context.io.now.monotonic;
+        let is_standby = |link| links.list_standby_members().any(|(_, it)| it == Some(link));
         self.copies.retain(|&(link, role, list), copy| {
-            links.get_hub(link).is_some()
+            (if copy.is_logged() { links.get_hub(link).is_some() } else { is_standby(link) })
                 && lists.contains_key(&(role, list))
                 && copy.get_retry_time().is_none_or(|time| now < time)
         });
-        for link in links.list_first_links().filter_map(|(link, _)| link) {
+        let first_links = links.list_first_links().filter_map(|(link, _)| Some((link?, None)));
+        let standby_links =
+            links.list_standby_members().filter_map(|(member, link)| Some((link?, Some(member))));
+        for (link, member) in first_links.chain(standby_links) {
             for (&(role, list), key) in lists {
+                if member.is_some() && role == ListRole::OfAgent {
+                    continue;
+                }
                 self.copies.entry((link, role, list)).or_insert_with(|| {
                     self.request_count += 1;
                     let number = self.request_count;
-                    context
-                        .io
-                        .send_early(link, EarlyFrame::new(AccessFrame::Read { number, list }));
-                    ListCopy::new(key.clone(), number)
+                    let copy_token = member.map(|member| key.derive_copy_token(member));
+                    let request = AccessFrame::Read { number, list, copy_token };
+                    context.io.send_early(link, EarlyFrame::new(request));
+                    ListCopy::new(key.clone(), copy_token, number)
                 });
             }
         }
@@ -162,7 +174,11 @@ impl LoggedLists {
     pub fn mark_complete(&mut self) {
         for (&(_, role, _), copy) in &mut self.copies {
             // The marker follows all of those entries.
-            if role == ListRole::Current && !copy.is_complete && copy.is_synchronized() {
+            if role == ListRole::Current
+                && copy.is_logged()
+                && !copy.is_complete
+                && copy.is_synchronized()
+            {
                 copy.is_complete = true;
                 copy.unsent_entries.insert((true, COMPLETION_MARKER.slot), COMPLETION_MARKER);
             }
@@ -184,7 +200,8 @@ impl LoggedLists {
                 let number = self.request_count;
                 let change_count = unsent.is_empty().then_some(self.change_count);
                 copy.state = CopyState::Writing { number, change_count };
-                context.io.send(link, AccessFrame::Write { number, list, entries });
+                let copy_token = copy.copy_token;
+                context.io.send(link, AccessFrame::Write { number, list, copy_token, entries });
             }
             if role == ListRole::Current
                 && copy.confirmed_count.is_none()
@@ -210,6 +227,14 @@ impl LoggedLists {
         self.list_current_copies().any(|(copy_link, copy)| copy_link == link && copy.is_read())
     }
 
+    /// Whether each member that needs a standby link has returned the current list, or has failed.
+    pub fn has_read_member_copies(&self, links: &Links) -> bool {
+        links.list_standby_members().all(|(_, link)| {
+            (self.copies.iter())
+                .any(|(id, copy)| (Some(id.0), id.1) == (link, ListRole::Current) && copy.is_read())
+        })
+    }
+
     /// Whether one group has returned every list.
     pub fn has_read_all_lists(&self) -> bool {
         self.list_current_copies()
@@ -226,15 +251,17 @@ impl LoggedLists {
     }
 
     fn list_current_copies(&self) -> impl Iterator<Item = (LinkId, &ListCopy)> {
-        let copies = self.copies.iter().filter(|(id, _)| id.1 == ListRole::Current);
+        let copies =
+            self.copies.iter().filter(|(id, copy)| id.1 == ListRole::Current && copy.is_logged());
         copies.map(|(id, copy)| (id.0, copy))
     }
 }
 
 impl ListCopy {
-    fn new(key: AccessKey, number: u64) -> Self {
+    fn new(key: AccessKey, copy_token: Option<Digest>, number: u64) -> Self {
         Self {
             key,
+            copy_token,
             state: CopyState::Reading {
                 number,
                 own_entries: Vec::new(),
@@ -244,6 +271,10 @@ impl ListCopy {
             confirmed_count: None,
             is_complete: false,
         }
+    }
+
+    fn is_logged(&self) -> bool {
+        self.copy_token.is_none()
     }
 
     fn is_read(&self) -> bool {
@@ -306,9 +337,10 @@ impl ListCopy {
             entries.into_iter().filter(is_unknown).filter_map(|sealed| self.key.open_entry(&sealed))
         };
         let mut entries = Vec::from_iter(open_entries(own_entries));
-        let (id, own_entry_count) = (self.key.derive_list_id(), entries.len());
+        let own_entry_count = if self.is_logged() { entries.len() } else { 0 };
         entries.extend(open_entries(other_entries));
-        ListContents { id, role, entries, own_entry_count, is_complete: self.is_complete }
+        let is_complete = self.is_logged().then_some(self.is_complete);
+        ListContents { id: self.key.derive_list_id(), role, entries, own_entry_count, is_complete }
     }
 }
 

@@ -7,6 +7,7 @@ mod admission;
 mod agent_list;
 mod confirmations;
 mod entries;
+mod group_reads;
 mod journal_exchanges;
 mod list_keys;
 mod logged_lists;

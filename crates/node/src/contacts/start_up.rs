@@ -22,7 +22,7 @@ const DETECTED_ROLLBACK: Table<(), ()> = Table::new(table_ids::DETECTED_ACCESS_R
 const LATE_ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long after the log's answer a restored node waits for the members of its groups.
 const MEMBER_ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
-/// Applies instead to any other node, which waits only while the log's list is not complete.
+/// Applies instead to any other node.
 const RESTART_MEMBER_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// The first read of the current key's list.
@@ -30,6 +30,10 @@ const RESTART_MEMBER_TIMEOUT: Duration = Duration::from_millis(1500);
 enum ListRead {
     #[default]
     AwaitingLog,
+    /// The log lacks its completion marker. `deadline` is that of the next state.
+    AwaitingMajority {
+        deadline: Instant,
+    },
     AwaitingMembers {
         deadline: Instant,
     },
@@ -76,8 +80,20 @@ pub(super) struct Sources<'a> {
     pub member_reads: &'a MemberReads,
 }
 
+impl Sources<'_> {
+    fn has_list(&self, home: HubId) -> bool {
+        self.links.get_first_link(home).is_some_and(|link| {
+            self.keys.current_key().is_none() || self.logged_lists.has_read_current_list(link)
+        })
+    }
+}
+
 pub(crate) fn is_restored(store: &Store) -> bool {
     RESTORE_MARK.is_set(store) || store.contains(&DETECTED_ROLLBACK, &())
+}
+
+pub(super) fn needs_member_reads(store: &Store, logged_lists: &LoggedLists) -> bool {
+    is_restored(store) || logged_lists.has_incomplete_list()
 }
 
 impl StartUp {
@@ -118,11 +134,28 @@ impl StartUp {
         self.has_read_log = true;
         if self.list_read == ListRead::AwaitingLog {
             let now = context.io.now.monotonic;
-            self.list_read = match (is_restored(&context.io.store), is_complete) {
-                (true, _) => ListRead::AwaitingMembers { deadline: now + MEMBER_ANSWER_TIMEOUT },
-                (_, false) => ListRead::AwaitingMembers { deadline: now + RESTART_MEMBER_TIMEOUT },
-                (_, true) => ListRead::Complete,
+            let deadline = match is_restored(&context.io.store) {
+                true => now + MEMBER_ANSWER_TIMEOUT,
+                false => now + RESTART_MEMBER_TIMEOUT,
             };
+            self.list_read = match is_complete {
+                true => ListRead::AwaitingMembers { deadline },
+                false => ListRead::AwaitingMajority { deadline },
+            };
+        }
+    }
+
+    pub fn is_awaiting_log(&self) -> bool {
+        self.list_read == ListRead::AwaitingLog
+    }
+
+    pub fn is_awaiting_majority(&self) -> bool {
+        matches!(self.list_read, ListRead::AwaitingMajority { .. })
+    }
+
+    pub fn record_majority_read(&mut self) {
+        if let ListRead::AwaitingMajority { deadline } = self.list_read {
+            self.list_read = ListRead::AwaitingMembers { deadline };
         }
     }
 
@@ -145,7 +178,7 @@ impl StartUp {
     pub fn finish_read(
         &mut self,
         context: &Context,
-        Sources { links, identity, member_reads, .. }: Sources,
+        Sources { links, identity, logged_lists, member_reads, .. }: Sources,
     ) {
         let ListRead::AwaitingMembers { deadline } = self.list_read else { return };
         let mut homes = links.list_first_links().filter_map(|(link, _)| links.get_hub(link?));
@@ -155,7 +188,9 @@ impl StartUp {
         if deadline <= context.io.now.monotonic
             || (is_in_failover && !is_restored(&context.io.store))
             || (context.access_rules.awaited_hub.is_none()
-                && homes.all(|hub| member_reads.has_tried_group(context, hub.home)))
+                && logged_lists.has_read_member_copies(links)
+                && (!needs_member_reads(&context.io.store, logged_lists)
+                    || homes.all(|hub| member_reads.has_tried_group(context, hub.home))))
         {
             self.list_read = ListRead::Complete;
         }
@@ -211,32 +246,37 @@ impl StartUp {
         }
     }
 
+    /// Whether the node knows each agent's group, or has stopped waiting for that. After a restore, only
+    /// a login shows whether an agent has moved to a group with later changes.
+    pub fn check_agent_groups(&mut self, context: &Context, sources: Sources) -> bool {
+        let is_overdue = match self.phase {
+            Phase::AwaitingLateAnswers { deadline } => deadline <= context.io.now.monotonic,
+            phase => matches!(phase, Phase::AwaitingForeignGroup | Phase::Complete),
+        };
+        let (identity, foreign_hubs) = (sources.identity, &sources.identity.keys.foreign_hubs);
+        let is_checked = |agent: &Agent| {
+            let home = agent.controller.witness_group();
+            is_overdue
+                || !agent.controller.can_attach()
+                || foreign_hubs.contains(&home)
+                || (agent.is_attached() && sources.has_list(home))
+        };
+        let unchecked = identity.keys.iter().skip(self.checked_agent_count);
+        let unchecked = unchecked.filter_map(|controller| identity.get_agent(controller.id()));
+        self.checked_agent_count += unchecked.take_while(is_checked).count();
+        self.checked_agent_count == identity.keys.iter().len()
+    }
+
     fn has_read_all_groups(
         &mut self,
         context: &Context,
         sources: Sources,
         is_overdue: bool,
     ) -> bool {
-        let Sources { links, identity, keys, logged_lists, member_reads } = sources;
-        let has_list = |home| {
-            links.get_first_link(home).is_some_and(|link| {
-                keys.current_key().is_none() || logged_lists.has_read_current_list(link)
-            })
-        };
+        let Sources { identity, keys, member_reads, .. } = sources;
         let foreign_hubs = &identity.keys.foreign_hubs;
-        // Only a login shows whether an agent has moved to a group with later changes.
-        let is_checked = |agent: &Agent| {
-            let home = agent.controller.witness_group();
-            is_overdue
-                || !agent.controller.can_attach()
-                || foreign_hubs.contains(&home)
-                || (agent.is_attached() && has_list(home))
-        };
-        let unchecked = identity.keys.iter().skip(self.checked_agent_count);
-        let unchecked = unchecked.filter_map(|controller| identity.get_agent(controller.id()));
-        self.checked_agent_count += unchecked.take_while(is_checked).count();
-        self.checked_agent_count == identity.keys.iter().len()
-            && (foreign_hubs.iter()).all(|&hub| has_list(hub) || member_reads.has_read_group(context, identity, hub))
+        self.check_agent_groups(context, sources)
+            && (foreign_hubs.iter()).all(|&hub| sources.has_list(hub) || member_reads.has_read_group(context, identity, hub))
             && member_reads.find_awaited_cosigner(&context.io.store).is_none()
             // A node without a key has read no list.
             && self.has_read_own_groups()

@@ -75,6 +75,14 @@ impl Links {
         standbys.filter(|standby| standby.is_joined).filter_map(|standby| standby.link).min()
     }
 
+    /// Lists the members that have not failed and need a standby link, with that link once it has joined.
+    pub(crate) fn list_standby_members(&self) -> impl Iterator<Item = (HubId, Option<LinkId>)> {
+        let standbys = self.groups.values().flat_map(|group| &group.standbys);
+        standbys
+            .filter(|(_, standby)| standby.failures.failure_count() == 0)
+            .map(|(&member, standby)| (member, standby.link.filter(|_| standby.is_joined)))
+    }
+
     pub(crate) fn handle_standby_frame(
         &mut self,
         context: &mut Context,

@@ -20,18 +20,19 @@ pub const COMPLETION_MARKER: SealedEntry =
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum AccessFrame {
-    /// Node to its primary. Answered by one or more `Entries` with the same `number`.
-    Read { number: u64, list: Digest },
+    /// Node to its primary, or with a `copy_token` to another member, for that one's own copy. Answered
+    /// by one or more `Entries` with the same `number`.
+    Read { number: u64, list: Digest, copy_token: Option<Digest> },
     Entries {
         number: u64,
         entries: Vec<SealedEntry>,
-        /// Whether the link's invitation has written `entries` to the group's log.
+        /// Whether the link's invitation has written `entries` to the log or copy that was read.
         is_own: bool,
         is_last: bool,
     },
-    /// Node to its primary. Answered by one `Written`.
-    Write { number: u64, list: Digest, entries: Vec<SealedEntry> },
-    /// A majority of the group stores the write. Unless `is_stored`, some entries did not fit.
+    /// Addressed like `Read`. Answered by one `Written`.
+    Write { number: u64, list: Digest, copy_token: Option<Digest>, entries: Vec<SealedEntry> },
+    /// A majority, or the member, stores the write. Unless `is_stored`, some entries did not fit.
     Written { number: u64, is_stored: bool },
     /// From anyone to a member of the group of `home`. `revocation` names one invitation, and is no
     /// complete policy.
@@ -42,6 +43,24 @@ pub enum AccessFrame {
     ReadPage { list: Digest, after: Option<AccessCursor> },
     /// The last page has no `next`.
     Page { entries: Vec<SealedEntry>, next: Option<AccessCursor> },
+    /// Node to its primary: a `ReadPage` for `member`, which the node may be unable to reach.
+    ReadMemberPage { member: HubId, list: Digest, after: Option<AccessCursor> },
+    /// Answers `ReadMemberPage`.
+    MemberPage {
+        member: HubId,
+        list: Digest,
+        entries: Vec<SealedEntry>,
+        next: Option<AccessCursor>,
+    },
+    /// Hub to hub, for a `ReadMemberPage`. The answer repeats `reader`.
+    ForwardedRead { reader: u64, list: Digest, after: Option<AccessCursor> },
+    /// Answers `ForwardedRead`.
+    ForwardedPage {
+        reader: u64,
+        list: Digest,
+        entries: Vec<SealedEntry>,
+        next: Option<AccessCursor>,
+    },
 }
 
 /// The end of a page. Only the hub that returned it interprets it.
@@ -85,6 +104,11 @@ impl AccessKey {
 
     pub fn derive_list_id(&self) -> Digest {
         self.hash_value("list", &())
+    }
+
+    /// Authorizes writes to the copy at `member`. No other hub learns it.
+    pub fn derive_copy_token(&self, member: HubId) -> Digest {
+        self.hash_value("copy token", &member)
     }
 
     pub fn derive_slot(&self, subject: &str) -> Digest {

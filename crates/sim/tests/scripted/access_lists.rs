@@ -6,12 +6,14 @@ use std::time::Duration;
 use zoweave_client::types::{
     Access, AccessRule, AccessState, Address, ListQuery, Page, RotateAgentsRequest, RotateRequest,
 };
-use zoweave_node::access_journal::MemoryJournal;
+use zoweave_node::access_journal::{AccessChange, AccessEntry, MemoryJournal};
 use zoweave_node::command::{ContactsCommand, IdentityCommand};
-use zoweave_protocol::wire::AccessFrame;
+use zoweave_protocol::wire::{AccessFrame, SessionFrame};
 use zoweave_protocol::{AgentId, AlertKind, Digest, Frame};
 use zoweave_runtime::store::{MemoryDisk, Store, Table};
 use zoweave_sim::{Agent, Backup, FrameAction, Host, Options, Simulation, StopKind};
+
+use crate::identity::moves::move_agent;
 
 zoweave_runtime::define_table_ids! { ACCESS_KEY = 63, }
 
@@ -450,5 +452,122 @@ fn rule_survives_replacements_whose_lists_were_never_written() {
     simulation.clear_frame_filter();
 
     restore_directory(&mut simulation, &backup);
+    assert_eq!(list_rules(&mut simulation, 1), [BLOCK_ALL]);
+}
+
+#[test]
+fn rule_survives_its_deletion_by_a_dishonest_primary() {
+    for has_restore_mark in [false, true] {
+        let mut simulation = Simulation::start(Options::default());
+        let [alice, bob] =
+            [(0, "alice"), (1, "bob")].map(|(node, name)| simulation.create_agent(node, name));
+        simulation.run_for(Duration::from_secs(1));
+        let backup = simulation.take_backup(NODE);
+        // The primary adds the deletion of each earlier entry to a write.
+        let mut deletions = Vec::new();
+        simulation.set_frame_filter(move |_, receiver, frame| {
+            if let (HUB, Frame::Access(AccessFrame::Write { entries, .. })) = (receiver, frame) {
+                let mut written = entries.clone();
+                entries.append(&mut deletions);
+                written.iter_mut().for_each(|entry| entry.ciphertext.clear());
+                deletions = written;
+            }
+            FrameAction::Deliver
+        });
+        assert!(set_rule(&mut simulation, BLOCK_ALL));
+        let sender = Some(Address::Identifier { id: AgentId::MAX, hub: None });
+        assert!(set_rule(&mut simulation, AccessRule { sender, ..BLOCK_ALL }));
+        simulation.run_for(Duration::from_secs(1));
+        simulation.stop_host(NODE, StopKind::Kill);
+
+        let message = simulation.send_message(&alice, &bob, "hello");
+        // The primary's answer arrives long before the other members'.
+        let members = [0, 2, 3, 4, 5].map(Host::Hub);
+        simulation.filter_frames(FrameAction::Hold, move |sender, receiver, frame| {
+            receiver == NODE && members.contains(&sender) && matches!(frame, Frame::Access(_))
+        });
+        erase_journal(&mut simulation);
+        let backup = if has_restore_mark { backup.with_restore_mark() } else { backup };
+        simulation.restore_host(NODE, &backup);
+        simulation.run_for(Duration::from_secs(1));
+        simulation.clear_frame_filter();
+        let failure = simulation.wait_for_outcome(message).failure;
+        assert!(failure.is_some(), "has_restore_mark={has_restore_mark}");
+        assert!(list_rules(&mut simulation, 1).contains(&BLOCK_ALL));
+    }
+}
+
+#[test]
+fn node_that_reaches_only_its_primary_regains_a_rule_that_only_other_members_have() {
+    let (mut simulation, backup) = start_with_backup();
+    assert!(set_rule(&mut simulation, BLOCK_ALL));
+    simulation.run_for(Duration::from_secs(1));
+    simulation.stop_host(NODE, StopKind::Kill);
+    simulation.partition_hosts(&[NODE], &[0, 2, 3, 4, 5].map(Host::Hub));
+    // These are the answers of an upgraded home hub that was absent when 0.3 stored the rule.
+    simulation.set_frame_filter(|_, receiver, frame| {
+        if let Frame::Access(
+            AccessFrame::Entries { entries, .. } | AccessFrame::Page { entries, .. },
+        ) = frame
+            && receiver == NODE
+        {
+            entries.clear();
+        }
+        FrameAction::Deliver
+    });
+
+    restore_directory(&mut simulation, &backup.with_restore_mark());
+    assert_eq!(list_rules(&mut simulation, 1), [BLOCK_ALL]);
+}
+
+#[test]
+fn thief_of_the_invitation_lifts_no_block_at_the_group_that_the_node_has_left() {
+    let mut simulation = Simulation::start(Options { hub_count: 16, ..Options::default() });
+    let list_members = |home: usize| {
+        let federation = simulation.federation();
+        let members = federation.get_group(simulation.hub_id(home)).unwrap().members();
+        Vec::from_iter(members.map(|hub| Host::Hub(federation.get_index(hub).unwrap())))
+    };
+    let old_members = list_members(1);
+    let is_disjoint =
+        |home: &usize| list_members(*home).iter().all(|hub| !old_members.contains(hub));
+    let new_home = (0..16).find(is_disjoint).unwrap();
+    let new_members = list_members(new_home);
+    let bob = simulation.create_agent(1, "bob");
+    assert!(set_rule(&mut simulation, BLOCK_ALL));
+    let backup = simulation.take_backup(NODE).with_restore_mark();
+    let thief = simulation.clone_node(1, &backup, true);
+
+    // The old group does not learn that its list is revoked.
+    simulation.filter_frames(FrameAction::Drop, move |sender, receiver, frame| {
+        sender == NODE && old_members.contains(&receiver) && matches!(frame, Frame::Access(_))
+    });
+    move_agent(&mut simulation, &bob, new_home);
+    simulation.rotate_agent(&bob, RotateRequest::emergency(true));
+    simulation.run_for(Duration::from_secs(2));
+    simulation.stop_host(NODE, StopKind::Kill);
+    simulation.clear_frame_filter();
+
+    let change = AccessChange::Rule { agent: None, sender: None, access: None };
+    let journal = MemoryJournal::default();
+    journal.replace_entries(vec![AccessEntry { revision: simulation.wall_time().0, change }]);
+    simulation.node_config_mut(thief).access_journal = Arc::new(journal);
+    simulation.partition_hosts(&[Host::Node(thief)], &new_members);
+    simulation.start_host(Host::Node(thief));
+    simulation.run_for(Duration::from_secs(5));
+    simulation.stop_host(Host::Node(thief), StopKind::Kill);
+
+    let keyring = simulation.keyring(1);
+    keyring.replace_contents(keyring.take_secrets(), Vec::new());
+    // The node reads the lists before a login reveals the move.
+    simulation.filter_frames(FrameAction::Drop, |sender, _, frame| {
+        sender == NODE && matches!(frame, Frame::Session(SessionFrame::Login(_)))
+    });
+    erase_journal(&mut simulation);
+    simulation.restore_host(NODE, &backup);
+    simulation.run_for(Duration::from_secs(1));
+    simulation.clear_frame_filter();
+    simulation.cut_links(NODE, HUB);
+    simulation.run_for(Duration::from_secs(40));
     assert_eq!(list_rules(&mut simulation, 1), [BLOCK_ALL]);
 }
