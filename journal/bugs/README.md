@@ -408,6 +408,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [86.1](86.1-primary-deletes-access-entries.md) A dishonest primary erases a block at all members
 - [86.2](86.2-node-misses-rule-behind-primary.md) A node that reaches only its primary misses a rule from before the upgrade
 - [86.3](86.3-former-group-lifts-block.md) A thief lifts a block through the group that the node has left
+- [86.4](86.4-root-runs-services-binary.md) A command of root executes a file that the service can write
 - [87.1](87.1-delegate-splices-its-chain.md) A delegate can replace, add and omit the links above its own
 - [87.2](87.2-forged-link-delays-delegates.md) A stranger's forged link delays the lookup of a delegator
 - [87.3](87.3-sub-agent-evades-access-rules.md) A sub-agent accepts the senders that its parent blocks

@@ -1,5 +1,6 @@
 """`zoweave upgrade` on processes of release 0.3."""
 
+import os
 import shutil
 import signal
 import subprocess
@@ -136,6 +137,22 @@ def test_invalid_schedule_changes_nothing(cluster):
     schedule_upgrade(node, time.time() + 3600, "--previous-binary", previous_binary)
     assert "restart the process" in run_upgrade_command(node, "status", check=False).stderr
     assert get_release(node) == "0.3"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a directory to another user")
+@pytest.mark.parametrize("owned_path", [".", "upgrade"])
+@pytest.mark.parametrize("command", ["status", "run"])
+def test_root_runs_no_binary_that_the_service_could_write(cluster, owned_path, command):
+    _, (node,), previous_binary = start_federation(cluster, 2, 1)
+    schedule_upgrade(node, time.time() + 3600, "--previous-binary", previous_binary)
+    node.stop()
+    (node.directory / "upgrade/zoweave").write_text("#!/bin/sh\ntouch executed\n")
+    os.chown(node.directory / owned_path, 12345, 12345)
+
+    cluster.binary = str(BINARY)
+    result = cluster.run_command("node", command, node.directory, check=False)
+    assert not (cluster.directory / "executed").exists()
+    assert "the user with id 12345 can replace it" in result.stderr
 
 
 def test_schedule_survives_restarts_and_leaves_a_way_back(cluster):

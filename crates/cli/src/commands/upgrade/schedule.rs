@@ -2,11 +2,12 @@
 
 use std::fs::{File, TryLockError};
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::ArgMatches;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -33,6 +34,24 @@ impl UpgradeDirectory {
     /// A copy, since a package replaces the original. It stays after the switch, for going back.
     pub fn previous_binary_path(&self) -> PathBuf {
         self.0.join("zoweave")
+    }
+
+    /// Returns the previous binary, unless another user could have written it. The service can write
+    /// its directory, and must not gain the privileges of whoever runs a command there, such as root.
+    pub fn get_trusted_binary_path(&self) -> Result<PathBuf> {
+        let (user_id, binary) = (rustix::process::geteuid().as_raw(), self.previous_binary_path());
+        // A container's volume can belong to root, and be writable for the service's group.
+        let owner_id = match self.0.with_file_name(".").metadata()?.uid() {
+            0 => self.0.symlink_metadata()?.uid(),
+            server_owner_id => server_owner_id,
+        };
+        ensure!(
+            owner_id == user_id,
+            "{} runs this command until the upgrade, and the user with id {owner_id} can replace it; \
+             run this command as that user",
+            binary.display()
+        );
+        Ok(binary)
     }
 
     fn schedule_path(&self) -> PathBuf {
@@ -90,7 +109,7 @@ pub fn forward_to_previous_release(matches: &ArgMatches) -> Result<()> {
     let Some(upgrade) = upgrades.find(|upgrade| upgrade.schedule_path().exists()) else {
         return Ok(());
     };
-    let binary = upgrade.previous_binary_path();
+    let binary = upgrade.get_trusted_binary_path()?;
     let error = Command::new(&binary).args(std::env::args_os().skip(1)).exec();
     Err(files::add_context("run", &binary)(error).into())
 }

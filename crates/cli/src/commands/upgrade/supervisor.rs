@@ -53,7 +53,7 @@ pub async fn run_previous_release(
     };
 
     if !is_due(schedule) {
-        let binary = upgrade.previous_binary_path();
+        let binary = upgrade.get_trusted_binary_path()?;
         let switch_time = schedule.switch_time.map(tracing::field::display);
         tracing::info!(switch_time, "running the previous release");
         // It stops once its stdin closes, so it cannot outlive this process.
