@@ -69,6 +69,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [sessions-review](sessions-review.md) | A review of node sessions, enrollments and overload control |
 | [quorum-log](quorum-log.md) | Storing each node's progress at a majority |
 | [access-state](access-state.md) | Storing a node's rules and revoked tokens in the quorum log |
+| [access-and-upgrade-review](access-and-upgrade-review.md) | An independent review of access lists in the log, the scheduled upgrade, and files for clients of 0.3 |
 | [bucket-backups](bucket-backups.md) | Scheduled, encrypted backups to S3-compatible storage |
 | [evacuation](evacuation.md) | How a node decides that its hub is lost, and how its register and its addresses follow |
 | [replica-register](replica-register.md) | How a node's group decides which replica is active, and what a takeover costs |

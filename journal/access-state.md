@@ -51,6 +51,8 @@ The other two seeds were rollbacks in place, which [3.6](bugs/3.6-restore-revive
 
 ## What became weaker
 
+A [review](access-and-upgrade-review.md) has since closed both cases, and the thief's gain above.
+
 A dishonest primary can now delete entries at all members, through the log. Under 0.3 it could only omit them from its own answers and its forwarding, while the node also wrote to two cosigners directly.
 Such a primary could already hide a node's restore. A running node writes the entries again on its next link.
 

@@ -24,6 +24,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [70.4](70.4-retry-matches-expired-import.md) A retry with a reused key fails on the imported claim of an expired message
 - [72.8](72.8-small-files-exceed-quota.md) Files of up to 256 KiB exceed `file_quota`
 - [73.6](73.6-stopped-node-depends-on-session-log.md) A stopped node recovers if a majority is wiped faster than it copies the session log
+- [86.5](86.5-task-result-shows-file-to-old-client.md) A task's result and a dead letter show a file to a client of 0.3
 - [87.4](87.4-former-key-ends-delegations.md) A former signing key can end an agent's delegations
 - [87.5](87.5-mail-waits-for-lost-sub-agent.md) Mail for a sub-agent that a restore has lost waits until it expires
 - [87.6](87.6-sub-agents-use-up-the-share.md) Retired sub-agents use up their invitation's share for ever
