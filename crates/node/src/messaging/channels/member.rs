@@ -80,6 +80,8 @@ impl Member {
         let now = runtime.services.now().monotonic;
         match frame {
             OwnerFrame::Entries { after_index, .. } if after_index > log.row.head.index => {
+                // The owner is reachable, so a lost answer must not wait for its next probe.
+                self.requests.reset();
                 self.schedule_request()
             }
             OwnerFrame::Entries { last: Position::START, .. } => self.acknowledge_at = Some(now),
