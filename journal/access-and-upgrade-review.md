@@ -29,6 +29,13 @@ The status 202 of `POST /v1/access-rules` breaks nothing of 0.3. Its three libra
 Both were wider than their reasons. Neither required a restore of the rule's node, so a node could have dropped a rule from its own store unnoticed. `RuleLostByMajority` also counted hubs that had been removed before the rule.
 Both are corrected. `RuleLostByMajority` still counts the hubs of any group, which matters only with over six hubs. `RuleLostByUnnoticedRollback` still ignores whether the change of the key preceded the read.
 
+### Checks
+
+Seeds 0 to 1,999 pass with the narrower exemptions; 7 use `RuleLostByMajority`, and none the other. Of 200 seeds in each of seven other profiles, two failed in checks of drains and delegations, in ways that had been seen before this change.
+The time of a start was not measured again, and the figures in [access state](access-state.md#measurements) precede the member copies.
+
+The new frames shifted the timing of two unrelated tests. One waited for too few forks. The other exposed a cycle in channels: with every third envelope lost, a probe, a request and a lost answer repeated for ever.
+
 ## The scheduled upgrade
 
 No restore, crash or failover was found that runs a handler twice or revives a key. These cases were traced in the source only:
