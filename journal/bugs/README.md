@@ -405,6 +405,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [73.2](73.2-revoked-thief-gets-announcements.md) A thief gets a node's announcements after its key is revoked
 - [73.3](73.3-thief-learns-of-other-agents-mail.md) A thief of one agent learns which other agents have mail
 - [73.4](73.4-forged-attachment-is-resumed.md) An honest primary resumes a forged attachment
+- [75.1](75.1-backlogged-cosigner-reports-clone.md) Backlogged cosigners report a restored hub as a clone
 - [83.1](83.1-cold-start-under-acting-primary.md) An agent at an acting primary gets no notice after a cold start
 - [86.1](86.1-primary-deletes-access-entries.md) A dishonest primary erases a block at all members
 - [86.2](86.2-node-misses-rule-behind-primary.md) A node that reaches only its primary misses a rule from before the upgrade

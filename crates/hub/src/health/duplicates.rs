@@ -12,6 +12,8 @@ use crate::{Context, Event};
 
 /// The last frames of a dead process can arrive after its successor's first, but in one burst.
 const MIN_OVERLAP_COUNT: u32 = 3;
+/// A backlogged cosigner can take minutes for that burst, so this many of its intervals count as one.
+const BACKLOGGED_INTERVAL_COUNT: u32 = 50;
 /// One dishonest cosigner cannot cause an alert.
 const MIN_REPORT_COUNT: usize = 2;
 
@@ -27,7 +29,8 @@ struct PeerProcess {
     process_id: ProcessId,
     /// Whether a group frame has arrived in the current interval.
     is_active: bool,
-    /// The intervals in which this process and another one of its hub were both active.
+    /// The intervals in which this process and another one of its hub were both active, in units of
+    /// a backlogged interval.
     overlap_count: u32,
 }
 
@@ -69,12 +72,16 @@ impl DuplicateDetector {
                 std::mem::take(&mut process.is_active).then_some(entry)
             })
             .collect();
+        let (now, delays) = (context.io.now.monotonic, &context.io.delays);
+        let is_backlogged = delays.is_saturated(now)
+            || delays.get_load_delay(now) > context.config.health_check_interval / 2;
+        let weight = if is_backlogged { 1 } else { BACKLOGGED_INTERVAL_COUNT };
         for &(link, hub, process_id) in &active {
             let other = active.iter().find(|other| other.1 == hub && other.2 != process_id);
             let Some(&(_, _, other_process)) = other else { continue };
             let overlap_count = &mut self.peer_processes[&link].overlap_count;
-            *overlap_count = overlap_count.saturating_add(1);
-            if *overlap_count >= MIN_OVERLAP_COUNT {
+            *overlap_count = overlap_count.saturating_add(weight);
+            if *overlap_count >= MIN_OVERLAP_COUNT * BACKLOGGED_INTERVAL_COUNT {
                 context.io.send_early(link, DuplicateHub { other_process });
             }
         }

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use zoweave_client::types::RotateRequest;
 use zoweave_hub::health::{Finding, Severity};
-use zoweave_protocol::wire::DuplicateHub;
-use zoweave_protocol::{AlertKind, ProcessId};
+use zoweave_protocol::wire::group::{GroupBody, GroupFrame, GroupRequest};
+use zoweave_protocol::wire::{DuplicateHub, Hello};
+use zoweave_protocol::{AlertKind, Frame, ProcessId};
 use zoweave_sim::{Host, Options, Simulation, StopKind};
 
 /// Covers a health check interval of the simulator, and the timeout of a cosigner's answer.
@@ -98,6 +99,40 @@ fn duplicate_hub_needs_the_reports_of_two_cosigners() {
     }
     simulation.run_for(3 * DETECTION_TIME);
     assert_eq!(get_finding(&mut simulation, "hub_key").severity, Severity::Ok);
+}
+
+/// Returns whether hub 1 reports a duplicate while it gets frames of two processes of hub 0.
+fn is_overlap_reported(is_backlogged: bool, interval_count: u32) -> bool {
+    let mut simulation = Simulation::start(Options::default());
+    simulation.stop_host(Host::Hub(0), StopKind::Kill);
+    let (key, home) = (simulation.hub_key(0).public_key(), simulation.hub_id(0));
+    let links = [ProcessId::MIN, ProcessId::MAX].map(|process_id| {
+        let link = simulation.connect(1, Some(key));
+        simulation.run_for(Duration::from_secs(1));
+        let (sent_at, capabilities) = (simulation.wall_time(), Default::default());
+        simulation
+            .send_frame(link, Hello { process_id, federation_version: 1, sent_at, capabilities });
+        link
+    });
+    for _ in 0..interval_count * 60 {
+        for link in links {
+            let body = GroupBody::Request(GroupRequest::ReportGroupRestore);
+            simulation
+                .send_frame(link, GroupFrame { home, federation_version: 1, request_id: 0, body });
+        }
+        if is_backlogged {
+            simulation.record_load(1, Duration::from_mins(1));
+        }
+        simulation.run_for(Duration::from_secs(1));
+    }
+    simulation.take_frames(links[0]).iter().any(|frame| matches!(frame, Frame::DuplicateHub(_)))
+}
+
+#[test]
+fn backlogged_cosigner_takes_longer_to_report_a_duplicate() {
+    assert!(is_overlap_reported(false, 5));
+    assert!(!is_overlap_reported(true, 5));
+    assert!(is_overlap_reported(true, 152));
 }
 
 #[test]
