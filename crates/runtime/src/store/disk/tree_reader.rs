@@ -16,10 +16,11 @@ use super::segment::Pointer;
 use super::tree::Tree;
 use crate::store::{Direction, KeyRange, StoreError};
 
-/// About 3 MiB each for data and index blocks. A miss usually costs a read from the page cache.
+/// About 3 MiB of data blocks. A miss usually costs a read from the page cache.
 const BLOCK_CACHE_CAPACITY: usize = 512;
-/// At most 16 MiB, for 8 million rows. In a larger store a lookup also reads some filters.
-const FILTER_CACHE_CAPACITY: usize = 4096;
+/// The filters and index blocks of 8 million rows take at most 16 and 24 MiB. In a larger store a lookup
+/// also reads some of them.
+const PARTITION_CACHE_CAPACITY: usize = 4096;
 
 type BlockCache = RefCell<Cache<Pointer, Arc<Block>>>;
 
@@ -41,7 +42,7 @@ impl Default for TreeReader {
 
 impl TreeReader {
     pub fn new(tree: Arc<Tree>) -> Self {
-        Self::with_capacities(tree, BLOCK_CACHE_CAPACITY, FILTER_CACHE_CAPACITY)
+        Self::with_capacities(tree, BLOCK_CACHE_CAPACITY, PARTITION_CACHE_CAPACITY)
     }
 
     /// Returns a reader for one pass in key order, which needs only the current blocks of each run.
@@ -50,10 +51,11 @@ impl TreeReader {
         Self::with_capacities(tree, capacity, capacity)
     }
 
-    fn with_capacities(tree: Arc<Tree>, block_count: usize, filter_count: usize) -> Self {
-        let [data_blocks, index_blocks] = [block_count; 2].map(|count| Cache::new(count).into());
-        let (searched_blocks, filters) =
-            (Cache::new(block_count).into(), Cache::new(filter_count).into());
+    fn with_capacities(tree: Arc<Tree>, block_count: usize, partition_count: usize) -> Self {
+        let (data_blocks, searched_blocks) =
+            (Cache::new(block_count).into(), Cache::new(block_count).into());
+        let (index_blocks, filters) =
+            (Cache::new(partition_count).into(), Cache::new(partition_count).into());
         Self { tree, data_blocks, searched_blocks, index_blocks, filters }
     }
 
