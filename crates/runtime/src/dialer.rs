@@ -40,6 +40,10 @@ const RECOVERY_DELAY_LIFETIME: Duration = Duration::from_secs(30);
 /// delay then doubles, from `MIN_REPEATED_RACE_DELAY` on.
 const REPEATED_STALL_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_REPEATED_RACE_DELAY: Duration = Duration::from_secs(1);
+/// A hub that is only slow gets the attempts of all its peers at once. For a [sparse](Dialer::is_sparse)
+/// link, a stall therefore starts a race only after this long.
+const SPARSE_STALL_DELAY: Duration = Duration::from_secs(2);
+const SPARSE_DIRECT_RETRY_INTERVAL: Duration = Duration::from_mins(1);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Route {
@@ -61,6 +65,8 @@ pub struct Destination<'a> {
 /// attempts accompany those calls, so they end when the need does.
 #[derive(Default)]
 pub struct Dialer {
+    /// Whether the link is one of very many to its hub, and no group depends on it.
+    pub is_sparse: bool,
     /// The route of the link in use.
     route: Option<Route>,
     is_stalled: bool,
@@ -168,13 +174,13 @@ impl Dialer {
         transit_hubs: impl IntoIterator<Item = (HubId, u32)>,
     ) -> Vec<LinkId> {
         let is_link_needed = self.route.is_some() || self.has_direct_attempt();
+        // A path that drops only large packets completes a handshake, so the tunnel goes first.
+        let prefers_tunnel = self.route == Some(Route::Direct) && self.backoff.failure_count() == 0;
         let mut links = Vec::new();
         if self.route.is_none() || self.is_stalled {
             links.extend(self.start_tunnel_attempt(io, destination, transit_hubs));
             self.backoff.record_failure(ATTEMPT_DELAYS);
         }
-        // A path that drops only large packets completes a handshake, so the tunnel goes first.
-        let prefers_tunnel = self.route == Some(Route::Direct) && self.backoff.failure_count() == 1;
         if links.is_empty() || !prefers_tunnel {
             links.extend(self.start_attempt(io, destination, Route::Direct));
         }
@@ -183,6 +189,12 @@ impl Dialer {
             self.schedule_attempt(io);
         }
         links
+    }
+
+    /// Takes the place of [`Self::handle_timeout`] while the owner has too many attempts.
+    pub fn postpone_attempt(&mut self, deadline: Instant) {
+        let is_link_needed = self.route.is_some() || self.has_direct_attempt();
+        self.next_attempt_at = is_link_needed.then_some(deadline);
     }
 
     /// Makes the attempt `link` the link in use. The owner closes the previous one first.
@@ -245,7 +257,8 @@ impl Dialer {
                     self.recovery_delay_expires_at = now + RECOVERY_DELAY_LIFETIME;
                 }
                 (self.is_stalled, self.stalled_at) = (true, now);
-                let mut delay = self.recovery_delay;
+                let min_delay = if self.is_sparse { SPARSE_STALL_DELAY } else { Duration::ZERO };
+                let mut delay = self.recovery_delay.max(min_delay);
                 self.is_transfer_at_risk = status == LinkStatus::StalledInTransfer;
                 if self.is_transfer_at_risk {
                     if self.transfer_backoff_expires_at <= now {
@@ -336,6 +349,7 @@ impl Dialer {
     fn schedule_attempt<R>(&mut self, io: &mut Io<R>) {
         let delay = match self.route.filter(|_| !self.is_stalled) {
             Some(Route::Direct) => None,
+            Some(Route::Tunnel { .. }) if self.is_sparse => Some(SPARSE_DIRECT_RETRY_INTERVAL),
             Some(Route::Tunnel { .. }) => Some(DIRECT_RETRY_INTERVAL),
             None => Some(self.backoff.compute_delay(ATTEMPT_DELAYS)),
         };

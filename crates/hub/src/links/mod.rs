@@ -10,6 +10,7 @@ mod warm;
 use std::ops::{BitAnd, RangeInclusive};
 use std::time::Duration;
 
+use rand::RngExt;
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::{Capabilities, EarlyFrame, Hello, LinkError};
 use zoweave_protocol::{Frame, Group, HubId, Instant, InvitationId, ProcessId, PublicKey, codec};
@@ -18,6 +19,7 @@ use zoweave_runtime::dialer::{Destination, Dialer, Route};
 use zoweave_runtime::machine::{LinkId, LinkStatus, Liveness};
 use zoweave_runtime::scheduling::Backoff;
 use zoweave_runtime::timers::Timers;
+use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 
 use self::transit::Tunnels;
 use self::warm::{WARM_REDIAL_DELAY, WarmUp};
@@ -37,6 +39,11 @@ const IDLE_TIMEOUT: Duration = Duration::from_mins(5);
 const MAX_DETOUR: Duration = Duration::from_millis(30);
 /// In a larger federation, passive links have fewer keepalives. Both ends must agree, so it is no setting.
 const MAX_DENSE_HUB_COUNT: usize = 129;
+/// The races for passive links in such a federation. If more stall at once, the cause is probably this hub's
+/// machine, which the handshakes would keep overloaded. journal/scale-runs.md has such a run.
+const SPARSE_RACE_RATE: Rate = Rate { tokens_per_second: 8, burst_tokens: 32 };
+const POSTPONED_RACE_DELAYS: RangeInclusive<Duration> =
+    Duration::from_millis(500)..=Duration::from_secs(2);
 /// Bounds the frames that wait for one dial. Beyond it the dial is reported as failed.
 const MAX_PENDING_BYTES: usize = 32 << 20;
 
@@ -73,6 +80,7 @@ pub struct Links {
     /// The federation version for which each link last got tickets.
     ticket_versions: HashMap<LinkId, u32>,
     timers: Timers<(HubId, Timer)>,
+    sparse_races: TokenBucket,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -555,12 +563,23 @@ impl Context<'_> {
     }
 
     fn try_other_routes(&mut self, hub: HubId) {
+        let now = self.io.now.monotonic;
+        if self.links.peers[&hub].dialer.is_sparse
+            && !self.links.sparse_races.try_take(SPARSE_RACE_RATE, now, 1)
+        {
+            let deadline = now + self.io.rng.random_range(POSTPONED_RACE_DELAYS);
+            return self.update_dialer(hub, |dialer, _, _| dialer.postpone_attempt(deadline));
+        }
         let others = self.federation.hubs().iter().filter(|other| other.id != self.hub_id);
         let max_round_trip = self.links.get_round_trip(hub).map(|direct| direct + MAX_DETOUR);
         let rank_transit_hub = |other| {
             let round_trips = self.links.get_round_trip(other).zip(max_round_trip);
             let is_distant = round_trips.is_some_and(|(round_trip, limit)| round_trip > limit);
-            (other, self.links.estimate_dial_cost(other).saturating_add(is_distant.into()))
+            // A passive link can have been broken for minutes.
+            let is_unverified =
+                self.links.peers.get(&other).is_some_and(|peer| peer.dialer.is_sparse);
+            let penalty = u32::from(is_distant) + u32::from(is_unverified);
+            (other, self.links.estimate_dial_cost(other).saturating_add(penalty))
         };
         let transit_hubs: Vec<_> = others.map(|other| rank_transit_hub(other.id)).collect();
         let links = self.update_dialer(hub, |dialer, io, destination| {
@@ -575,7 +594,8 @@ impl Context<'_> {
         update: impl FnOnce(&mut Dialer, &mut Io<Reply>, &Destination) -> T,
     ) -> T {
         let (federation, peer_addresses) = (&*self.federation, &self.config.peer_addresses);
-        let dialer = &mut self.links.peers[&hub].dialer;
+        let Peer { dialer, is_persistent, .. } = &mut self.links.peers[&hub];
+        dialer.is_sparse = federation.hubs().len() > MAX_DENSE_HUB_COUNT && !*is_persistent;
         let result =
             update(dialer, self.io, &Destination { hub, federation, peer_addresses, tickets: &[] });
         match dialer.next_timeout() {

@@ -272,6 +272,58 @@ fn hub_that_is_down_causes_few_tunnel_requests() {
     }
 }
 
+/// Returns a federation of over 129 hubs, and agents on 48 of them that have exchanged mail with the first.
+fn start_large_federation() -> (Simulation, Vec<Agent>) {
+    let options = Options { hub_count: 130, node_hubs: (0..48).collect(), ..Options::default() };
+    let mut simulation = Simulation::start(options);
+    simulation.prevent_failover();
+    let agents = Vec::from_iter((0..48).map(|node| simulation.create_agent(node, "agent")));
+    for peer in &agents[1..] {
+        simulation.send_message(&agents[0], peer, "first");
+        simulation.send_message(peer, &agents[0], "first");
+    }
+    simulation.run_for(5 * SECOND);
+    (simulation, agents)
+}
+
+#[test]
+fn slow_hub_in_a_large_federation_causes_no_race_and_a_broken_path_is_still_avoided() {
+    let (mut simulation, agents) = start_large_federation();
+    // Hubs 17 to 31 are no neighbors of hub 0, so their links to it are passive.
+    let (peer, request_count) = (21, Rc::new(Cell::new(0)));
+    let (filter_count, slow_hub) = (request_count.clone(), simulation.hub_id(0));
+    simulation.set_frame_filter(move |sender, _, frame| {
+        let is_request =
+            matches!(frame, Frame::Tunnel(TunnelFrame::Open { target, .. }) if *target == slow_hub);
+        filter_count.update(|count| count + usize::from(is_request && sender == Host::Hub(peer)));
+        FrameAction::Deliver
+    });
+    simulation.pause_host(Host::Hub(0));
+    let message = simulation.send_message(&agents[peer], &agents[0], "waits");
+    simulation.run_for(5 * SECOND / 2);
+    assert_eq!(request_count.get(), 0);
+    simulation.resume_host(Host::Hub(0));
+    simulation.assert_delivered(message);
+
+    simulation.run_for(31 * SECOND);
+    for hub in 1..48 {
+        for (sender, receiver) in [(0, hub), (hub, 0)] {
+            simulation.set_path_fault(
+                Host::Hub(sender),
+                Host::Hub(receiver),
+                Some(PathFault::Drop),
+            );
+        }
+    }
+    let messages = Vec::from_iter(
+        agents[1..].iter().map(|peer| simulation.send_message(&agents[0], peer, "detour")),
+    );
+    let start = simulation.now();
+    messages.into_iter().for_each(|message| simulation.assert_delivered(message));
+    let duration = simulation.now().duration_since(start);
+    assert!(duration < 30 * SECOND, "{duration:?}");
+}
+
 #[test]
 fn revocation_ends_a_tunnel_and_its_ticket() {
     let mut fixture = Fixture::start(5);
