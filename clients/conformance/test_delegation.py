@@ -182,3 +182,22 @@ def test_a2a_gateway_passes_only_verified_delegators(alice_node: Node, bob_node:
         acme = alice_node.create_agent("acme")
         alice_node.run_command("delegation", "issue", "acme", alice_node.create_agent("alice"))
         assert get_received_header() == get_id(acme)
+
+
+def test_sub_agent_accepts_only_the_senders_of_its_parent(alice_node: Node, bob_node: Node) -> None:
+    alice_node.create_agent("parent")
+    token_options = ("--create=parent", "--agent=parent")
+    token = run_zoweave("node", "token", alice_node.directory, *token_options).strip()
+    with zoweave.Client(url=bob_node.url, token=bob_node.token) as client:
+        supplier, stranger = client.open_agent("supplier"), client.open_agent("stranger")
+        for sender, access in [(None, "block"), (supplier.address, "allow")]:
+            rule = {"agent": "parent", "sender": sender, "access": access}
+            response = post_with_token(alice_node, alice_node.token, "/v1/access-rules", rule)
+            assert response.is_success
+        with zoweave.Client(url=alice_node.url, token=token) as parent_client:
+            [child] = parent_client.create_sub_agents("parent")
+            child.serve(lambda message: message.payload)
+            assert supplier.request(child.address, "text").payload == "text"
+            with pytest.raises(zoweave.DeliveryError) as error:
+                stranger.send(child.address, "text")
+            assert error.value.reason == "blocked"
