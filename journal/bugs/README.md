@@ -28,6 +28,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [87.4](87.4-former-key-ends-delegations.md) A former signing key can end an agent's delegations
 - [87.5](87.5-mail-waits-for-lost-sub-agent.md) Mail for a sub-agent that a restore has lost waits until it expires
 - [87.6](87.6-sub-agents-use-up-the-share.md) Retired sub-agents use up their invitation's share for ever
+- [87.9](87.9-owner-repeats-post-to-restored-reader.md) A channel's owner can repeat a post to a restored reader
 - [88.2](88.2-copy-wins-after-lost-link.md) An emergency rotation after a lost link leaves the agent to a copy
 
 ## Partly fixed
@@ -414,6 +415,9 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [87.1](87.1-delegate-splices-its-chain.md) A delegate can replace, add and omit the links above its own
 - [87.2](87.2-forged-link-delays-delegates.md) A stranger's forged link delays the lookup of a delegator
 - [87.3](87.3-sub-agent-evades-access-rules.md) A sub-agent accepts the senders that its parent blocks
+- [87.7](87.7-owner-repeats-post-or-hides-gap.md) A channel's owner can repeat a post, and hide a gap
+- [87.8](87.8-readers-verify-different-posts.md) Readers of an honest owner's channel verify different posts
+- [87.10](87.10-owner-keeps-pending-stranger.md) A channel's owner looks up a stranger's forged chain without end
 - [88.1](88.1-aggregator-suppresses-revocation.md) A dishonest aggregator suppresses a revocation
 - [88.3](88.3-held-lookups-starve-first-contact.md) Held lookups starve a first contact with another agent
 - [88.4](88.4-emergency-rotation-returns-unwitnessed.md) An emergency rotation returns unwitnessed although its notice is on the way

@@ -25,6 +25,8 @@ use crate::table_ids;
 
 /// For how long after the start of an epoch a post may repeat a call of the previous one.
 const RETRY_PERIOD: Duration = Duration::from_hours(1);
+/// Readers delete ids at different times, so only some would take a much older post for a duplicate.
+const MAX_POST_AGE: Duration = Duration::from_hours(1);
 /// A resumption waits until no upload has arrived for this long.
 pub const COLLECTION_TIME: Duration = Duration::from_secs(3);
 
@@ -285,6 +287,7 @@ impl Owner {
         // Members would take another head for a fork by this owner.
         if post.is_valid_at(log.row.head.index + 1)
             && !log.is_forgotten(&post)
+            && runtime.services.now().wall.duration_since(post.header.created_at) < MAX_POST_AGE
             && log.has_position(store, post.header.head) == Some(true)
         {
             self.append_entry(runtime, log, Some(post));

@@ -28,8 +28,8 @@ pub const READ_JOB: Job = Job("channel reads");
 pub struct PostVerifier {
     /// The digests of the entries whose post has a valid signature.
     signed_entries: Cache<Digest, ()>,
-    /// Since when the check of each author's tip is pending.
-    pending_tips: Cache<(AgentId, Tip), Instant>,
+    /// The times of the first and of the last pending check of each author's tip.
+    pending_tips: Cache<(AgentId, Tip), (Instant, Instant)>,
 }
 
 /// An author's check that has not ended.
@@ -126,7 +126,7 @@ impl PostVerifier {
                 return Err(Pending);
             }
         };
-        let pending_since = self.pending_tips.remove(&(author, header.tip));
+        let pending_times = self.pending_tips.remove(&(author, header.tip));
         match result {
             Ok(_) if self.signed_entries.get(&stored.digest).is_some() => Ok(None),
             Ok(key) => {
@@ -140,8 +140,11 @@ impl PostVerifier {
             Err(SignerError::WrongTip) => Ok(Some(UnverifiedReason::InvalidSignature)),
             Err(SignerError::Revoked) => Ok(Some(UnverifiedReason::RevokedKey)),
             Err(SignerError::Pending) => {
-                let since = pending_since.unwrap_or(now);
-                self.pending_tips.insert((author, header.tip), since);
+                // Only checks repeat a lookup, so an earlier failure says nothing about the next attempt.
+                let since = pending_times
+                    .filter(|&(_, checked_at)| now < checked_at + AUTHOR_TIMEOUT)
+                    .map_or(now, |(since, _)| since);
+                self.pending_tips.insert((author, header.tip), (since, now));
                 if now >= since + AUTHOR_TIMEOUT {
                     return Ok(Some(UnverifiedReason::AuthorUnavailable));
                 }

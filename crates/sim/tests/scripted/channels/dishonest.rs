@@ -1,5 +1,7 @@
 //! An owner or a member that changes its frames before it seals them.
 
+mod gaps;
+
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use zoweave_node::keyring::KeyringStorage;
