@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::content::BodyHash;
 use crate::crypto::Seed;
 use crate::send_identity::SendIdentity;
-use crate::{AgentId, HubId, MessageId, Name, Timestamp, codec};
+use crate::{AgentId, DecryptionKey, HubId, MessageId, Name, Timestamp, codec};
 
 /// For one agent's pages, which hold over 100,000 records. With its claims, an entry still fits into a frame.
 pub const MAX_ENTRY_PAGE_BYTES: u64 = 12_000_000;
@@ -20,6 +20,13 @@ const MAX_PAGE_COUNT: usize = (MAX_ENTRY_PAGE_BYTES / PAGE_OVERHEAD_BYTES) as us
 /// Derives from a rotation secret. No data directory or backup has it, so their thief cannot forge a record.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct SendRecordKey(pub(crate) Seed);
+
+/// Encrypts the pages that one agent writes under one tip.
+pub struct PageKey {
+    cipher: LessSafeKey,
+    agent: AgentId,
+    sender_sequence_number: u32,
+}
 
 /// A transmitted message without its body.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,8 +41,6 @@ pub struct SendRecord {
 /// Records of one stream, in the order sent.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordPage {
-    /// Of the sender's tip when it wrote the page.
-    pub sender_sequence_number: u32,
     pub recipient: AgentId,
     pub hub_hint: Option<HubId>,
     pub queue: Option<Name>,
@@ -47,6 +52,8 @@ pub struct RecordPage {
 pub struct SealedPage {
     /// Increases with each page of a node.
     pub number: u64,
+    /// Of the sender's tip when it wrote the page. It selects the [`PageKey`].
+    pub sender_sequence_number: u32,
     /// The latest expiry of its messages.
     pub expires_at: Timestamp,
     pub ciphertext: Bytes,
@@ -67,34 +74,51 @@ impl PartialEq for SendRecordKey {
 }
 
 impl SendRecordKey {
-    pub fn seal_page(&self, agent: AgentId, number: u64, page: &RecordPage) -> SealedPage {
+    /// `decryption_key` is that of `agent` at `sender_sequence_number`. So a thief of both keys cannot write a
+    /// page for a tip that follows their owner's emergency rotation.
+    pub fn derive_page_key(
+        &self,
+        agent: AgentId,
+        sender_sequence_number: u32,
+        decryption_key: &DecryptionKey,
+    ) -> PageKey {
+        let seed = Seed(blake3::keyed_hash(&self.0.0, decryption_key.expose_seed()).into());
+        let key = UnboundKey::new(&AES_256_GCM_SIV, &seed.0).expect("an AES-256 key has 32 bytes");
+        PageKey { cipher: LessSafeKey::new(key), agent, sender_sequence_number }
+    }
+}
+
+impl PageKey {
+    pub fn seal_page(&self, number: u64, page: &RecordPage) -> SealedPage {
         let expiries = page.records.iter().map(|record| record.send.compute_expiry());
-        let (key, nonce) = self.prepare_cipher(number);
         let mut bytes = codec::encode(page);
-        key.seal_in_place_append_tag(nonce, Aad::from(agent.0), &mut bytes)
-            .expect("a page is below the length limit of AES-GCM-SIV");
+        (self.cipher.seal_in_place_append_tag(
+            build_nonce(number),
+            Aad::from(self.agent.0),
+            &mut bytes,
+        ))
+        .expect("a page is below the length limit of AES-GCM-SIV");
         SealedPage {
             number,
+            sender_sequence_number: self.sender_sequence_number,
             expires_at: expiries.max().unwrap_or_default(),
             ciphertext: bytes.into(),
         }
     }
 
-    /// Returns `None` unless this key sealed the page for `agent`.
-    pub fn open_page(&self, agent: AgentId, page: &SealedPage) -> Option<RecordPage> {
-        let (key, nonce) = self.prepare_cipher(page.number);
-        let mut bytes = page.ciphertext.to_vec();
-        codec::decode(key.open_in_place(nonce, Aad::from(agent.0), &mut bytes).ok()?).ok()
+    /// Returns `None` unless this key sealed the page.
+    pub fn open_page(&self, page: &SealedPage) -> Option<RecordPage> {
+        let (nonce, mut bytes) = (build_nonce(page.number), page.ciphertext.to_vec());
+        codec::decode(self.cipher.open_in_place(nonce, Aad::from(self.agent.0), &mut bytes).ok()?)
+            .ok()
     }
+}
 
-    /// AES-GCM-SIV tolerates a `number` that a clone or a restored node repeats.
-    fn prepare_cipher(&self, number: u64) -> (LessSafeKey, Nonce) {
-        let key =
-            UnboundKey::new(&AES_256_GCM_SIV, &self.0.0).expect("an AES-256 key has 32 bytes");
-        let mut nonce = [0; 12];
-        nonce[4..].copy_from_slice(&number.to_be_bytes());
-        (LessSafeKey::new(key), Nonce::assume_unique_for_key(nonce))
-    }
+/// AES-GCM-SIV tolerates a `page_number` that a clone or a restored node repeats.
+fn build_nonce(page_number: u64) -> Nonce {
+    let mut nonce = [0; 12];
+    nonce[4..].copy_from_slice(&page_number.to_be_bytes());
+    Nonce::assume_unique_for_key(nonce)
 }
 
 impl SealedPage {
@@ -131,27 +155,27 @@ mod tests {
     use crate::RotationSecret;
 
     #[test]
-    fn page_opens_only_with_its_secret_generation_agent_and_number() {
-        let derive_key = |byte, generation| {
-            RotationSecret::from_bytes([byte; 32]).derive_send_record_key(generation)
+    fn page_opens_only_with_its_secret_generation_agent_tip_and_number() {
+        let derive_key = |byte, generation, agent, sequence_number| {
+            let keys = RotationSecret::from_bytes([1; 32]).derive_keys("alice", sequence_number);
+            let key = RotationSecret::from_bytes([byte; 32]).derive_send_record_key(generation);
+            key.derive_page_key(agent, sequence_number, &keys.decryption_key)
         };
         let page = RecordPage {
-            sender_sequence_number: 3,
             recipient: AgentId::MAX,
             hub_hint: None,
             queue: None,
             records: Vec::new(),
         };
-        let sealed = derive_key(1, 0).seal_page(AgentId::MIN, 7, &page);
+        let key = derive_key(1, 0, AgentId::MIN, 3);
+        let sealed = key.seal_page(7, &page);
 
-        assert_eq!(derive_key(1, 0).open_page(AgentId::MIN, &sealed), Some(page));
-        assert_eq!(derive_key(2, 0).open_page(AgentId::MIN, &sealed), None);
-        assert_eq!(derive_key(1, 1).open_page(AgentId::MIN, &sealed), None);
-        assert_eq!(derive_key(1, 0).open_page(AgentId::MAX, &sealed), None);
-        assert_eq!(
-            derive_key(1, 0).open_page(AgentId::MIN, &SealedPage { number: 8, ..sealed }),
-            None
-        );
+        assert_eq!(key.open_page(&sealed), Some(page));
+        assert_eq!(derive_key(2, 0, AgentId::MIN, 3).open_page(&sealed), None);
+        assert_eq!(derive_key(1, 1, AgentId::MIN, 3).open_page(&sealed), None);
+        assert_eq!(derive_key(1, 0, AgentId::MAX, 3).open_page(&sealed), None);
+        assert_eq!(derive_key(1, 0, AgentId::MIN, 4).open_page(&sealed), None);
+        assert_eq!(key.open_page(&SealedPage { number: 8, ..sealed }), None);
     }
 
     #[test]
@@ -159,6 +183,7 @@ mod tests {
         let ciphertext = Bytes::from(vec![0; MAX_ENTRY_PAGE_BYTES as usize / 3]);
         let build_page = |number| SealedPage {
             number,
+            sender_sequence_number: 0,
             expires_at: Timestamp(1),
             ciphertext: ciphertext.clone(),
         };

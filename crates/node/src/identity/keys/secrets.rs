@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use zoweave_client::types::{ApiError, ErrorCode};
 use zoweave_protocol::collections::{HashMap, HashSet};
-use zoweave_protocol::send_records::SendRecordKey;
+use zoweave_protocol::send_records::{PageKey, SendRecordKey};
 use zoweave_protocol::{AgentId, Federation, HubId, Invitation, OwnerTag, RotationSecret, Tip};
-use zoweave_runtime::RequestId;
+use zoweave_runtime::{RequestId, Store};
 
 use super::revocations::Revocations;
 use super::{Controller, Keys, Phase};
@@ -368,14 +368,25 @@ impl Secrets {
 }
 
 impl Keys {
-    /// Returns `None` if the agent's secret has not been available since its key's generation began.
-    pub fn find_send_record_key(&mut self, id: AgentId) -> Option<SendRecordKey> {
-        let tag = self.get(id)?.registration().owner_tag;
+    /// Returns `None` if the agent has no key with `sequence_number`, or if its secret has not been available
+    /// since the generation of its [`SendRecordKey`] began.
+    pub fn find_page_key(
+        &mut self,
+        store: &Store,
+        id: AgentId,
+        sequence_number: u32,
+    ) -> Option<PageKey> {
+        let decryption_key = self.get(id)?.get_decryption_key(store, sequence_number)?;
+        let tag = self[id].registration().owner_tag;
         if self.secrets.get_send_record_key(tag).is_none() {
             self.secrets.load_secrets();
             self.secrets.derive_send_record_keys();
         }
-        self.secrets.get_send_record_key(tag).cloned()
+        Some(self.secrets.get_send_record_key(tag)?.derive_page_key(
+            id,
+            sequence_number,
+            &decryption_key,
+        ))
     }
 
     /// Lists the tags of the secrets that the agents and the journal name, with repetitions.

@@ -218,14 +218,14 @@ impl Outbox {
     }
 
     fn adopt_page(&mut self, services: &mut Services, agent: AgentId, sealed: &SealedPage) {
-        let record_key = services.identity.keys.find_send_record_key(agent);
-        let Some(page) = record_key.and_then(|key| key.open_page(agent, sealed)) else {
+        let (store, sequence_number) = (&services.context.io.store, sealed.sender_sequence_number);
+        let page_key = services.identity.keys.find_page_key(store, agent, sequence_number);
+        let Some(page) = page_key.and_then(|key| key.open_page(sealed)) else {
             tracing::debug!(%agent, sealed.number, "a page of send records has another key");
             return services.identity.delete_page(services.context, agent, sealed.number);
         };
         services.context.io.budget.charge(ADOPTION, Cost::of_rows(6 * page.records.len()));
-        let may_endorse =
-            self.endorsements.may_endorse(services, agent, page.sender_sequence_number);
+        let may_endorse = self.endorsements.may_endorse(services, agent, sequence_number);
         for record in &page.records {
             if record.send.compute_expiry() <= services.steady_time()
                 || !self.try_release_id(services, agent, record)
@@ -233,7 +233,7 @@ impl Outbox {
                 continue;
             }
             if may_endorse {
-                self.adopt_record(services, agent, &page, record);
+                self.adopt_record(services, (agent, sequence_number), &page, record);
             } else if let Some(name) = services.get_agent_name(agent) {
                 let key = MessageKey { agent: name, id: record.id, send_id: Some(record.send.id) };
                 services.context.publish(EventData::Outcome(Outcome::sender_restored(key)));
@@ -272,7 +272,7 @@ impl Outbox {
     fn adopt_record(
         &mut self,
         services: &mut Services,
-        agent: AgentId,
+        (agent, sequence_number): (AgentId, u32),
         page: &RecordPage,
         record: &SendRecord,
     ) {
@@ -305,7 +305,7 @@ impl Outbox {
         };
         let body = LostBody {
             hash: record.body_hash,
-            sequence_number: page.sender_sequence_number,
+            sequence_number,
             is_reported_lost: self.endorsements.find_reported_loss(services, agent).is_some(),
             search: BodySearch::NotStarted,
         };

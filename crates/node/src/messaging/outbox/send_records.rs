@@ -171,8 +171,12 @@ impl Outbox {
     fn report_page(&mut self, services: &mut Services, key: &StreamKey) -> Option<bool> {
         let (agent, stream) = (key.agent, self.streams.get_mut(key)?);
         let mut cursor = stream.records.cursor.take();
-        let sender_sequence_number = services.identity.get_attached(agent)?.tip.sequence_number;
-        let record_key = services.identity.keys.find_send_record_key(agent)?;
+        let sequence_number = services.identity.get_attached(agent)?.tip.sequence_number;
+        let page_key = services.identity.keys.find_page_key(
+            &services.context.io.store,
+            agent,
+            sequence_number,
+        )?;
         // The messages beyond the limit get no record, so a long backlog costs no more than a short one.
         if self.send_records.agent_bytes.get(&agent) >= Some(&MAX_AGENT_BYTES)
             || mutation::is_removed(Rule::WaitingSendIsRecorded)
@@ -204,8 +208,8 @@ impl Outbox {
         stream.records.cursor = cursor;
         if !records.is_empty() {
             let (recipient, hub_hint, queue) = (key.recipient, stream.hub, key.queue.clone());
-            let page = RecordPage { sender_sequence_number, recipient, hub_hint, queue, records };
-            let page = record_key.seal_page(agent, number, &page);
+            let page =
+                page_key.seal_page(number, &RecordPage { recipient, hub_hint, queue, records });
             let size_bytes = page.size_bytes();
             *self.send_records.agent_bytes.entry(agent).or_default() += size_bytes;
             stream.records.pages.push_back(ReportedPage { number, last_timestamp, size_bytes });
