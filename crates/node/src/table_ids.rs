@@ -121,4 +121,5 @@ zoweave_runtime::define_table_ids! {
     OUTBOX_LOST_BODIES = 246,
     OUTBOX_CLONE_FENCES = 247,
     OUTBOX_REPORTED_LOSSES = 135,
+    OUTBOX_LAST_PAGE_NUMBER = 217,
 }

@@ -18,6 +18,7 @@ use zoweave_runtime::{Store, Table};
 use super::Outbox;
 use super::expiration::{MessageRecord, delete_outcome};
 use super::logged_facts::find_imported_failure;
+use super::send_records::reserve_page_number;
 use super::stream::StreamKey;
 use super::tables::{BODIES, FINISHED, OutboxKey, PENDING, PendingMessage};
 use crate::messaging::paged_scan::PagedScan;
@@ -226,6 +227,10 @@ impl Outbox {
         };
         services.context.io.budget.charge(ADOPTION, Cost::of_rows(6 * page.records.len()));
         let may_endorse = self.endorsements.may_endorse(services, agent, sequence_number);
+        // A thief's page could use up the numbers.
+        if may_endorse {
+            reserve_page_number(services.store_mut(), sealed.number);
+        }
         for record in &page.records {
             if record.send.compute_expiry() <= services.steady_time()
                 || !self.try_release_id(services, agent, record)

@@ -12,12 +12,16 @@ use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::send_records::{MAX_ENTRY_PAGE_BYTES, RecordPage, SendRecord};
 use zoweave_protocol::{AgentId, Instant, MessageId};
 use zoweave_runtime::scheduling::{Cost, Job};
+use zoweave_runtime::{Store, Table};
 
 use super::Outbox;
 use super::stream::StreamKey;
 use super::tables::{BODIES, PENDING, PendingMessage};
 use crate::messaging::services::Services;
+use crate::table_ids;
 
+/// Hubs ignore a page whose number they store, and the clock can step back.
+const LAST_PAGE_NUMBER: Table<(), u64> = Table::new(table_ids::OUTBOX_LAST_PAGE_NUMBER);
 const RECORDING: Job = Job("outbox send records");
 /// A record is due at the fourth tick after its message's transmission, so 600 to 800 ms later.
 const TICK_INTERVAL: Duration = Duration::from_millis(200);
@@ -203,10 +207,10 @@ impl Outbox {
             .budget
             .charge(RECORDING, Cost::of_rows(2 * message_count) + Cost::of_bytes(body_bytes));
 
-        let number = self.allocate_timestamp(services.now().wall);
         let stream = self.streams.get_mut(key)?;
         stream.records.cursor = cursor;
         if !records.is_empty() {
+            let number = allocate_page_number(services);
             let (recipient, hub_hint, queue) = (key.recipient, stream.hub, key.queue.clone());
             let page =
                 page_key.seal_page(number, &RecordPage { recipient, hub_hint, queue, records });
@@ -240,4 +244,19 @@ impl Outbox {
         let is_expiry_lowered = message.is_expiry_lowered;
         Some(SendRecord { id, send, recipient_sequence_number, is_expiry_lowered, body_hash })
     }
+}
+
+/// Makes the numbers of all later pages exceed `number`.
+pub(super) fn reserve_page_number(store: &mut Store, number: u64) {
+    if store.get(&LAST_PAGE_NUMBER, &()) < Some(number) {
+        store.put(&LAST_PAGE_NUMBER, &(), &number);
+    }
+}
+
+/// The clock's microseconds cover the pages that a restore has erased and no recovery has imported yet.
+fn allocate_page_number(services: &mut Services) -> u64 {
+    let last_number = services.store().get(&LAST_PAGE_NUMBER, &()).unwrap_or(0);
+    let number = last_number.saturating_add(1).max(services.now().wall.0.saturating_mul(1000));
+    services.store_mut().put(&LAST_PAGE_NUMBER, &(), &number);
+    number
 }

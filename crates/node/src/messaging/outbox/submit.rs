@@ -372,7 +372,7 @@ impl Outbox {
         }))
     }
 
-    pub(super) fn allocate_timestamp(&mut self, now: Timestamp) -> u64 {
+    fn allocate_timestamp(&mut self, now: Timestamp) -> u64 {
         self.last_timestamp = self.last_timestamp.saturating_add(1).max(now.0.saturating_mul(1000));
         self.last_timestamp
     }
