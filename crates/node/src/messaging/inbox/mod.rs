@@ -66,6 +66,7 @@ use super::transport::AcceptedMessage;
 use super::usage::Usage;
 use crate::command::InboxCommand;
 use zoweave_protocol::content::{BodyHash, MessageBody, MessageContent};
+use zoweave_protocol::delegation::DelegationChain;
 use zoweave_runtime::store::AdmissionError;
 
 pub(super) struct Inbox {
@@ -138,13 +139,13 @@ impl Inbox {
         self.superseded_copies.add_copy(&mut self.backlog, services, header, content)
     }
 
-    /// Returns the body with `hash` of the recorded message, or of a copy under a superseded key.
+    /// Returns the body with `hash` of the recorded message, or of a copy under a superseded key, and its chain.
     pub fn find_endorsed_body(
         &self,
         store: &Store,
         header: &EnvelopeHeader,
         hash: BodyHash,
-    ) -> Option<MessageBody> {
+    ) -> Option<(MessageBody, Option<DelegationChain>)> {
         self.superseded_copies.find_body(&self.backlog, store, header.into(), hash)
     }
 

@@ -6,6 +6,7 @@
 //! Otherwise it becomes an unverified dead letter.
 
 use zoweave_protocol::content::{BodyHash, MessageBody, MessageContent};
+use zoweave_protocol::delegation::DelegationChain;
 use zoweave_protocol::file::count_file_parts;
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::{AgentId, EnvelopeHeader, Instant, Timestamp};
@@ -97,21 +98,23 @@ impl SupersededCopies {
         Ok(())
     }
 
-    /// Returns the body with `hash` of a stored copy or of the unfinished message.
+    /// Returns the body with `hash` of a stored copy or of the unfinished message, and the chain that it came with.
     pub fn find_body(
         &self,
         backlog: &Backlog,
         store: &Store,
         key: InboxKey,
         hash: BodyHash,
-    ) -> Option<MessageBody> {
-        let read = |message: InboxMessage| Some(read_body(store, &message)?.body);
+    ) -> Option<(MessageBody, Option<DelegationChain>)> {
+        let read =
+            |message: InboxMessage| Some((read_body(store, &message)?.body, message.copy.chain));
         let copy = self
             .has_sender(key.sender)
             .then(|| store.get(&SUPERSEDED_COPIES, &(key, hash)))
             .flatten();
         copy.and_then(read).or_else(|| {
-            read(backlog.get_unfinished(store, key)?).filter(|body| body.compute_hash() == hash)
+            read(backlog.get_unfinished(store, key)?)
+                .filter(|(body, _)| body.compute_hash() == hash)
         })
     }
 

@@ -4,7 +4,7 @@
 //! decides only whether the sender counts as blocked here. All checks follow as for any sender.
 
 use zoweave_protocol::collections::Cache;
-use zoweave_protocol::content::MessageContent;
+use zoweave_protocol::content::{Endorsement, MessageContent};
 use zoweave_protocol::delegation::DelegationChain;
 use zoweave_protocol::sealing::{OpenRequest, Opener};
 use zoweave_protocol::{AgentId, Credentials, EnvelopeHeader, EnvelopeKind, Name, codec};
@@ -83,10 +83,10 @@ fn read_chain(
     arrival: &Arrival,
 ) -> Option<DelegationChain> {
     let envelope = &arrival.transfer.envelope;
-    let EnvelopeHeader { kind: EnvelopeKind::Message, sender, sender_tip, .. } = envelope.header
-    else {
+    let EnvelopeHeader { kind, sender, sender_tip, .. } = envelope.header;
+    if !kind.is_message_copy() {
         return None;
-    };
+    }
     let content = arrival.content.clone().or_else(|| {
         let pin = services.pins.get_peer(services.context, sender);
         let pinned_key = pin.filter(|peer| peer.tip == sender_tip).map(|peer| peer.signing_key);
@@ -99,5 +99,10 @@ fn read_chain(
         let request = OpenRequest { envelope: envelope.clone(), decryption_key, sender_key };
         opener.open_batch(vec![request]).pop()
     })?;
-    codec::decode_shared::<MessageContent>(&content.ok()?).ok()?.chain
+    match kind {
+        EnvelopeKind::Endorsement => {
+            codec::decode::<Endorsement>(&content.ok()?).ok()?.content.chain
+        }
+        _ => codec::decode_shared::<MessageContent>(&content.ok()?).ok()?.chain,
+    }
 }

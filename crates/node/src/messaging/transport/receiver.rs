@@ -601,9 +601,10 @@ fn decode_endorsement(
     if content.task.is_some() || content.is_withdrawn || content.send.is_none() {
         return Err("an endorsement must name a send, and have no task and no is_withdrawn".into());
     }
-    let body = inbox.find_endorsed_body(services.store(), header, body_hash);
-    let is_body_missing = body.is_none();
-    let content = MessageContent { body: body.unwrap_or_default(), ..content };
+    let stored = inbox.find_endorsed_body(services.store(), header, body_hash);
+    let (is_body_missing, (body, stored_chain)) = (stored.is_none(), stored.unwrap_or_default());
+    // The sender's restore can erase its chain too. A chain is verified wherever it comes from.
+    let content = MessageContent { body, chain: content.chain.or(stored_chain), ..content };
     content.check_limits(header.expires_at, services.now().wall)?;
     Ok((content, is_body_missing))
 }

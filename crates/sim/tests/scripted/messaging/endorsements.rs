@@ -20,9 +20,9 @@ use super::*;
 use crate::identity::moves::move_agent;
 
 /// The promised second, and the transmission before it.
-const WAIT_TIME: Duration = Duration::from_millis(1200);
+pub(super) const WAIT_TIME: Duration = Duration::from_millis(1200);
 
-fn resume_consumer(simulation: &mut Simulation) {
+pub(super) fn resume_consumer(simulation: &mut Simulation) {
     simulation.start_stopped_hosts();
     simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
     simulation.run_for(REPORT_TIME);

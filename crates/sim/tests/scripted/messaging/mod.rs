@@ -7,6 +7,7 @@ mod damaged_payloads;
 mod dead_letters;
 mod delegation;
 mod delivery;
+mod endorsement_faults;
 mod endorsements;
 mod expiry;
 mod files;
