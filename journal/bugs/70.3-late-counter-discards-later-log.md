@@ -5,6 +5,7 @@ State: partly fixed
 ## Found by
 
 The simulator, with seeds 70301120 and 3000000000938 at `3ba8e75b`, once a majority's rollback no longer excused the rest of a run.
+Seeds 1690 at `548cb038` and 3000000000213 at an unpublished commit showed two gaps in the first fix.
 
 ## Symptom
 
@@ -20,6 +21,7 @@ stored counters for this reason, but those in memory do the same. A group with e
 ## Fix
 
 A home hub that found no counter, on its disk or in its group, raises its own to each one that reaches it later. Such a group has no log that the counter could have exposed.
+Every member passes such a counter on, also after its catch-up, and the home hub stores it at once instead of with its next counter.
 
 After other restores that would discard the only evidence of a missed rollback, so it was not done.
 
@@ -31,4 +33,4 @@ The checker has no exemption for it.
 ## Remaining
 
 After the restore of a majority, a restart of the group can discard its session log once more, until the home hub's counter has passed the lost one or the nodes that have it have restarted.
-After the loss of all disks, that takes a node that reconnects to another member only.
+After the loss of all disks, that takes a node whose counter reaches the home hub only after that hub's next restart.

@@ -75,11 +75,11 @@ impl Member {
     }
 
     /// Passes a counter that this member lacks to the home hub, which compares it with the group's.
+    /// A current member does so too, since a new group must continue above the counters of its lost disks.
     pub fn handle_returned_counter(&mut self, context: &mut Context, counter: RollbackCounter) {
         let home = self.group.home;
         let known_value = get_counter_value(&self.voter.votes);
         if counter.value > known_value.max(self.losses.returned_counter_value)
-            && (!self.voter.is_current() || home == self.hub)
             && counter.verify(home)
         {
             self.losses.returned_counter_value = counter.value;

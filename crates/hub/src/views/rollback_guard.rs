@@ -109,6 +109,7 @@ impl Views {
         // At the next start, a counter from before the loss of all disks would look like a rollback.
         if guard.is_new_group && own.losses.returned_counter_value > guard.stored.value {
             guard.stored.value = own.losses.returned_counter_value;
+            context.io.store.put(&STORED_COUNTER, &(), &guard.stored);
             guard.request_counter();
         }
         let own_count = usize::from(own.is_in_group());

@@ -180,8 +180,13 @@ fn counter_from_before_a_restore_causes_no_recovery_after_a_later_power_loss() {
     }
 }
 
-/// Restores both hubs while a running node is cut off. Returns whether a later crash causes a recovery.
-fn does_late_counter_cause_recovery(are_disks_emptied: bool) -> bool {
+/// Restores both hubs while a running node of hub 0 is cut off. Returns whether a crash, `crash_delay` after
+/// that node has returned its counters, causes a recovery at the hub `home`.
+fn does_late_counter_cause_recovery(
+    are_disks_emptied: bool,
+    home: usize,
+    crash_delay: Duration,
+) -> bool {
     let (mut simulation, alice, bob) = start_pair(2);
     let (hubs, survivor) = ([Host::Hub(0), HOME], Host::Node(alice.node));
     let backups = match are_disks_emptied {
@@ -197,11 +202,21 @@ fn does_late_counter_cause_recovery(are_disks_emptied: bool) -> bool {
     kill_hosts(&mut simulation, hubs);
     backups.iter().for_each(|(hub, backup)| simulation.restore_host(*hub, backup));
     simulation.run_for(SETTLE_TIME * 2);
-    simulation.heal_partitions();
-    let node = simulation.add_node(0);
+    let node = simulation.add_node(home);
     simulation.start_host(Host::Node(node));
     let carol = simulation.create_agent(node, "carol");
-    simulation.run_for(SETTLE_TIME * 10);
+    let has_returned = std::rc::Rc::new(std::cell::Cell::new(false));
+    let flag = has_returned.clone();
+    simulation.set_frame_filter(move |sender, _, frame| {
+        if sender == survivor && matches!(frame, Frame::Session(SessionFrame::Counters(_))) {
+            flag.set(true);
+        }
+        FrameAction::Deliver
+    });
+    deliver_message(&mut simulation, &carol, &carol);
+    simulation.heal_partitions();
+    simulation.wait_until(|_| has_returned.get());
+    simulation.run_for(crash_delay);
 
     let crashed_hosts = [Host::Node(node), Host::Hub(0), HOME];
     kill_hosts(&mut simulation, crashed_hosts);
@@ -211,13 +226,23 @@ fn does_late_counter_cause_recovery(are_disks_emptied: bool) -> bool {
 
 #[test]
 fn late_counter_from_before_the_loss_of_all_disks_causes_no_recovery() {
-    assert!(!does_late_counter_cause_recovery(true));
+    for (home, crash_delay) in
+        [(0, SETTLE_TIME * 10), (0, Duration::from_millis(50)), (1, SETTLE_TIME * 10)]
+    {
+        assert!(
+            !does_late_counter_cause_recovery(true, home, crash_delay),
+            "home={home}, crash_delay={crash_delay:?}"
+        );
+    }
 }
 
 #[test]
 #[should_panic(expected = "bug 70.3: ")]
 fn late_counter_from_before_a_restore_causes_no_recovery() {
-    assert!(!does_late_counter_cause_recovery(false), "bug 70.3: a crash caused a recovery");
+    assert!(
+        !does_late_counter_cause_recovery(false, 0, SETTLE_TIME * 10),
+        "bug 70.3: a crash caused a recovery"
+    );
 }
 
 fn is_rollback_of_majority_detected(are_counters_dropped: bool) -> bool {
