@@ -30,6 +30,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [87.6](87.6-sub-agents-use-up-the-share.md) Retired sub-agents use up their invitation's share for ever
 - [87.9](87.9-owner-repeats-post-to-restored-reader.md) A channel's owner can repeat a post to a restored reader
 - [88.2](88.2-copy-wins-after-lost-link.md) An emergency rotation after a lost link leaves the agent to a copy
+- [89.1](89.1-agents-stay-at-lost-hub.md) Sub-agents and waiting creations stay at a lost hub
 
 ## Partly fixed
 

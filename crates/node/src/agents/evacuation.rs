@@ -4,6 +4,7 @@
 //! invitation, and starts ordinary moves, a window at a time. The decision is stored before the first
 //! move, so a restart or a takeover continues it. docs/protocol/evacuation.md gives the rules.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use zoweave_protocol::collections::HashMap;
@@ -33,8 +34,8 @@ const EVACUATING: Job = Job("evacuation");
 #[derive(Default)]
 pub(super) struct Evacuations {
     detector: LossDetector,
-    /// One hub is evacuated at a time.
-    current: Option<Evacuation>,
+    /// Only the first advances. They take turns, since the agents of one hub may never be able to move.
+    queue: VecDeque<Evacuation>,
     /// By lost hub, the obstacle that the last `move_required` alert named.
     reported_obstacles: HashMap<HubId, String>,
     check_time: Instant,
@@ -68,13 +69,14 @@ struct Pass {
 impl Evacuations {
     /// An operator's move to `hub` overrides an unfinished evacuation of it.
     pub fn cancel_evacuation(&mut self, context: &mut Context, hub: HubId) {
-        if self.current.take_if(|evacuation| evacuation.source == hub).is_some() {
+        if let Some(index) = self.queue.iter().position(|evacuation| evacuation.source == hub) {
+            self.queue.remove(index);
             context.io.store.delete(&EVACUATED_HUBS, &hub);
         }
     }
 
     pub fn handle_event(&mut self, services: &mut Services, event: &Event) {
-        let Some(evacuation) = &mut self.current else { return };
+        let Some(evacuation) = self.queue.front_mut() else { return };
         match (&mut evacuation.stage, event) {
             (Stage::Joining { invitation, .. }, Event::GroupDisconnected { home, .. })
                 if *home == invitation.hub =>
@@ -113,7 +115,7 @@ impl Evacuations {
             self.federation_version = version;
             self.check_hubs(services);
         }
-        let Some(evacuation) = &mut self.current else { return };
+        let Some(evacuation) = self.queue.front_mut() else { return };
         let source = evacuation.source;
         if let Err(obstacle) = evacuation.advance(services, discovery, &self.detector, is_due) {
             evacuation.stage = Stage::Waiting;
@@ -142,12 +144,21 @@ impl Evacuations {
         });
         sources.extend(self.detector.list_lost_hubs());
         self.reported_obstacles.retain(|hub, _| sources.contains(hub));
-        self.current.take_if(|evacuation| !sources.contains(&evacuation.source));
-        if let (None, Some(&source)) = (&self.current, sources.first()) {
-            self.current = Some(Evacuation { source, failed_join_count: 0, stage: Stage::Waiting });
+        self.queue.retain(|evacuation| sources.contains(&evacuation.source));
+        for source in sources {
+            if self.queue.iter().all(|evacuation| evacuation.source != source) {
+                self.queue.push_back(Evacuation {
+                    source,
+                    failed_join_count: 0,
+                    stage: Stage::Waiting,
+                });
+            }
+        }
+        if self.queue.front().is_some_and(|first| matches!(first.stage, Stage::Waiting)) {
+            self.queue.rotate_left(1);
         }
         let mut interval = compute_confirmation_delay(services.context) / 4;
-        if self.current.is_some() || self.detector.is_decision_near() {
+        if !self.queue.is_empty() || self.detector.is_decision_near() {
             interval = interval.min(CHECK_INTERVAL);
         }
         self.check_time = services.context.io.now.monotonic + interval;

@@ -158,7 +158,6 @@ impl Services<'_, '_> {
             && !matches!(controller.phase(), Phase::Conflict)
             && !is_uncreated
             && !keys.is_sub_agent(id)
-            && !keys.is_sub_agent(id)
             && controller.pending_change() != Some(Change::Retire)
             && !keys.secrets.has_recorded_retirement(id)
     }

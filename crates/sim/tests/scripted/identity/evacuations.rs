@@ -448,3 +448,115 @@ fn old_notices_of_an_acting_primary_move_no_agent_of_a_restarted_node() {
     assert_eq!(list_node_alerts(&simulation), []);
     assert_attached_at(&mut simulation, &alice, "hub0");
 }
+
+#[test]
+fn hub_whose_agents_cannot_move_delays_the_evacuation_of_no_other() {
+    let mut simulation = create_simulation(30);
+    let list_members = |simulation: &Simulation, hub: usize| {
+        let cosigners = &simulation.federation().file().hubs[hub].cosigners;
+        let indexes = cosigners.iter().map(|name| name["hub".len()..].parse::<usize>().unwrap());
+        Vec::from_iter(indexes.chain([hub]))
+    };
+    let lost_hubs = list_members(&simulation, 0);
+    let is_unaffected = |hub: &usize| {
+        let members = list_members(&simulation, *hub);
+        !lost_hubs.contains(hub)
+            && members.iter().filter(|member| lost_hubs.contains(member)).count() <= 1
+    };
+    let hubs = Vec::from_iter((3..30).filter(is_unaffected));
+    let (second_hub, fallback_hub) = (hubs[0], *hubs.last().unwrap());
+    set_fallback_hubs(&mut simulation, &[fallback_hub]);
+    let (mut simulation, ..) = start_agents(simulation);
+    let dave = simulation.create_agent(0, "dave");
+    move_agent(&mut simulation, &dave, second_hub);
+    lost_hubs.iter().for_each(|&hub| simulation.stop_host(Host::Hub(hub), StopKind::PowerLoss));
+    simulation.run_for(NOTICE_TTL);
+
+    simulation.stop_host(Host::Hub(second_hub), StopKind::PowerLoss);
+    simulation.run_for(NOTICE_TTL);
+
+    assert_attached_at(&mut simulation, &dave, &format!("hub{fallback_hub}"));
+}
+
+/// The copy of `secrets/` precedes the evacuation, and names another fallback hub.
+#[test]
+fn node_that_is_restored_to_before_its_evacuation_forks_no_log() {
+    for case in 0..8 {
+        let [is_hub_removed, is_backup_empty, is_group_restarted] =
+            [1, 2, 4].map(|bit| case & bit != 0);
+        let (mut simulation, alice, bob) = start_agents(create_simulation(14));
+        let backup = if is_backup_empty { Backup::default() } else { simulation.take_backup(NODE) };
+        simulation.stop_host(HUB, StopKind::PowerLoss);
+        simulation.run_for(MOVE_DEADLINE);
+        assert_attached_at(&mut simulation, &alice, "hub3");
+        simulation.stop_host(NODE, StopKind::PowerLoss);
+        if is_hub_removed {
+            remove_first_hub(&mut simulation);
+        }
+        for hub in (1..14).filter(|_| is_group_restarted) {
+            simulation.restart_host(Host::Hub(hub), StopKind::Kill);
+            simulation.run_for(3 * SECOND);
+        }
+        let secrets = simulation.keyring(0).take_secrets();
+        simulation.keyring(0).replace_contents(secrets, Vec::new());
+        set_fallback_hubs(&mut simulation, &[4, 3]);
+
+        simulation.restore_host(NODE, &backup);
+        simulation.run_for(2 * NOTICE_TTL);
+
+        // Without the journal, a move that the group shows may be a clone's.
+        let expected = if is_hub_removed || is_backup_empty {
+            AgentState::Attached
+        } else {
+            AgentState::Conflict
+        };
+        assert_eq!(simulation.get_agent_info(&alice).state, expected, "case={case}");
+        if expected == AgentState::Attached {
+            assert_messages_flow(&mut simulation, &alice, &bob);
+        }
+        let alerts = simulation.history().list_alerts();
+        assert!(alerts.iter().all(|(_, alert)| alert.kind != AlertKind::Duplicity), "case={case}");
+    }
+}
+
+#[test]
+fn node_that_reaches_only_its_fallback_hub_forks_no_log() {
+    let (mut simulation, alice, bob) = start_agents(create_simulation(14));
+    let others = Vec::from_iter((0..14).filter(|hub| *hub != 3).map(Host::Hub));
+    simulation.partition_hosts(&[NODE], &others);
+    simulation.run_for(2 * NOTICE_TTL);
+    simulation.heal_partitions();
+    simulation.run_for(NOTICE_TTL);
+    assert_messages_flow(&mut simulation, &alice, &bob);
+    simulation.check_promises().unwrap();
+}
+
+#[test]
+#[should_panic(expected = "bug 89.1: the sub-agent stops")]
+fn sub_agent_outlives_its_hub() {
+    let (mut simulation, alice, bob) = start_with_fallback();
+    let sub_agent = simulation.create_sub_agent(&alice, "earlier", 4 * NOTICE_TTL);
+    simulation.stop_host(HUB, StopKind::PowerLoss);
+    simulation.run_for(2 * NOTICE_TTL);
+    let message = simulation.send_message(&sub_agent, &bob, "hello");
+    simulation.run_for(WAIT);
+    assert_eq!(
+        simulation.history().count_handler_runs(message),
+        1,
+        "bug 89.1: the sub-agent stops"
+    );
+}
+
+#[test]
+#[should_panic(expected = "bug 89.1: the creation waits")]
+fn creation_that_waits_for_a_lost_hub_completes_at_the_fallback_hub() {
+    let (mut simulation, ..) = start_with_fallback();
+    simulation.prevent_failover();
+    simulation.stop_host(HUB, StopKind::PowerLoss);
+    simulation.run_for(5 * SECOND);
+    create_agents(&mut simulation, 1);
+    simulation.run_for(2 * NOTICE_TTL);
+    let states = Vec::from_iter(list_agents(&mut simulation, 0).iter().map(|info| info.state));
+    assert_eq!(states[1], AgentState::Attached);
+    assert_eq!(states[0], AgentState::Attached, "bug 89.1: the creation waits");
+}

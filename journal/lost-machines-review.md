@@ -1,0 +1,1 @@
+# A review of endorsements, evacuations and bucket backups
