@@ -1,6 +1,8 @@
 //! Mail that a hub or its recipient holds when its sender is restored becomes a dead letter, unless it is sent again or endorsed.
 
-use zoweave_client::types::{AgentState, EventData, QueueInfo, RotateRequest, Settlement};
+use zoweave_client::types::{
+    AgentState, EventData, OpenTaskRequest, QueueInfo, RotateRequest, Settlement,
+};
 use zoweave_protocol::content::MessageBody;
 use zoweave_protocol::mutation::{Rule, assert_rule_is_needed};
 use zoweave_protocol::wire::SessionFrame;
@@ -423,4 +425,32 @@ fn retry_with_an_expired_key_and_other_content_is_delivered_after_restores_of_bo
 
     let failure = simulation.wait_for_outcome(message).failure;
     assert!(failure.is_none(), "bug 70.4: the new message failed with {failure:?}");
+}
+
+/// The requester ends the task when it learns of the recovery, and then sends no copy that closes the gap.
+#[test]
+fn recovery_removes_a_task_request_that_awaits_its_predecessor() {
+    let (mut simulation, alice, bob) = start_pair();
+    let lost = simulation.send_message(&alice, &bob, "never arrives");
+    let lost_id = simulation.get_message_id(lost);
+    intercept_transfers(&mut simulation, BOB_NODE, EnvelopeKind::Message, move |_, transfer| {
+        if transfer.envelope.header.message_id == lost_id {
+            transfer.envelope.header.sender = AgentId::MIN;
+        }
+    });
+    let request = OpenTaskRequest::new(bob.address.clone(), "behind the gap");
+    simulation.send_request(&alice, MessageRequest::OpenTask(request));
+    simulation.run_for(2 * SETTLE_TIME);
+    let count_waiting = |simulation: &mut Simulation| -> u64 {
+        list_queues(simulation).iter().map(|queue| queue.waiting_count).sum()
+    };
+    assert_eq!(count_waiting(&mut simulation), 1);
+    let backup = simulation.take_backup(BOB_NODE);
+    let message = simulation.send_message(&bob, &alice, "makes the backup stale");
+    simulation.assert_delivered(message);
+
+    restore_node(&mut simulation, &bob, &backup);
+    simulation.run_for(REPORT_TIME);
+
+    assert_eq!(count_waiting(&mut simulation), 0);
 }

@@ -118,8 +118,9 @@ impl Backlog {
         }
     }
 
-    /// Fails a `message` behind a gap that an erased state may have finished. Its sender may have
-    /// that outcome, and then sends no copy that closes the gap, so no claim would check it.
+    /// Fails a `message` behind a gap that an erased state may have finished, or whose task a recovery
+    /// has ended. Its sender may have that outcome, and then sends no copy that closes the gap, so no
+    /// claim would check it.
     fn fail_if_claim_is_lost(
         &mut self,
         services: &mut Services,
@@ -128,7 +129,7 @@ impl Backlog {
     ) {
         if message.link.predecessor.is_some()
             && message.state == State::Queued
-            && let Some(reason @ FailureReason::OutcomeUnknown) =
+            && let Some(reason @ (FailureReason::OutcomeUnknown | FailureReason::PeerRestored)) =
                 self.find_failure_reason(services, key, &message)
         {
             services.context.io.budget.charge(JOB, Cost::of_rows(8));
