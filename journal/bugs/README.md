@@ -31,6 +31,7 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [87.9](87.9-owner-repeats-post-to-restored-reader.md) A channel's owner can repeat a post to a restored reader
 - [88.2](88.2-copy-wins-after-lost-link.md) An emergency rotation after a lost link leaves the agent to a copy
 - [89.1](89.1-agents-stay-at-lost-hub.md) Sub-agents and waiting creations stay at a lost hub
+- [89.2](89.2-planted-backup-is-restored.md) A backup that someone else wrote to the bucket is restored
 
 ## Partly fixed
 

@@ -13,7 +13,9 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::process::{Child, Command};
 use tokio::task::{JoinSet, block_in_place};
 use zoweave::local::ReservedPorts;
+use zoweave_protocol::Timestamp;
 use zoweave_runtime::files;
+use zoweave_runtime::store::disk;
 
 use crate::support::*;
 
@@ -367,4 +369,35 @@ async fn only_the_configured_endpoint_and_credentials_are_used() {
     assert!(matches!(back_up(), (false, error) if error.contains("backup.credentials")));
     decoy.set_nonblocking(true).unwrap();
     assert_eq!(decoy.accept().unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+}
+
+/// The writer knows only the public key and the names in the bucket.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "bug 89.2: the planted backup is restored")]
+async fn backup_from_another_writer_is_refused() {
+    let (server, mut federation) = tokio::join!(S3Server::start(), TestFederation::start(2, 1));
+    let directory = &federation.path().to_owned();
+    federation.stop().await.unwrap();
+    configure_backups(directory, "node-0", server.address, "");
+    let url =
+        run_json_command(directory, "node backup node-0")["backup"].as_str().unwrap().to_owned();
+
+    let (store_path, object_path) = (directory.join("planted"), directory.join("planted.age"));
+    files::create_private_directory(&store_path).unwrap();
+    disk::create_store(&store_path).unwrap();
+    let recipient: age::pq::Recipient =
+        fs::read_to_string(directory.join("backup.public")).unwrap().trim().parse().unwrap();
+    let encryptor =
+        age::Encryptor::with_recipients([&recipient as &dyn age::Recipient].into_iter());
+    let mut output = encryptor.unwrap().wrap_output(File::create(&object_path).unwrap()).unwrap();
+    let manifest = serde_json::json!({ "owner": { "node": [] }, "created_at": Timestamp(0) });
+    writeln!(output, "{manifest}").unwrap();
+    disk::export_store(&store_path, &mut output).unwrap();
+    output.finish().unwrap();
+    let key = url.strip_prefix("s3://backups/").unwrap();
+    server.call_filer(&["--upload-file", object_path.to_str().unwrap()], key).await;
+
+    let restore = "node restore node-0 s3://backups/daily --identity-file backup.key";
+    let output = build_command(directory, restore).output().unwrap();
+    assert!(!output.status.success(), "bug 89.2: the planted backup is restored");
 }
