@@ -90,7 +90,7 @@ fn steady_stream_of_one_hub_shares_bulletins() {
 
 #[test]
 fn lagging_hub_keeps_its_link_and_fetches_the_bulletins_that_it_dropped() {
-    const FRAME_COUNT: u32 = 15;
+    const FRAME_COUNT: u32 = 30;
     const FRAME_LENGTH: u32 = 100;
     let (mut simulation, ..) = start_federation();
     let (origin, lagging_hub) = (OTHER_HUB, OTHER_HUB + 1);
