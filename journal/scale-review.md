@@ -24,6 +24,9 @@ The first attack failed three times before it worked. The cosigners published th
 - It can have 1.4 GiB stored per retention under other hubs' names: 16 KiB a second, for 125 s at each of 720 aggregators. Only signed submissions could charge that to its own quota, and their verification is the cost that aggregation removes.
 - For about one minute in each round of turns, it can delay a revocation by 1 s and the offers' hops. In 0.3 only the agent's own hub could do that.
 
+Each of aggregation's six earlier tests, and that of `CancelOffers`, failed in a build with the rules that they check removed. **The lagging hub's test passed without its rule,**
+since it stayed below the limit that closes a link. It now sends twice as much, and fails without the rule.
+
 ## Unwitnessed rotations
 
 The inference was that a hub which has handed over signs no notice. It does. On 121 hubs, some stayed followers for over 90 s, and no message took more than 6.4 s.

@@ -12,7 +12,7 @@ A node lost its link, and a copy with the secret attached. The node then made an
 
 ## Cause
 
-A displaced process stopped only for an emergency rotation that raised the fence, or for a later attach. Such a rotation no longer raises the fence, and the node could not yet attach.
+A displaced process stopped only for an emergency rotation that raised the fence, or for a later attach. Such a rotation no longer raises the fence, and the node could not yet attach. Without `9914b674`, which made that change, the node wins.
 
 With `--replace-secret` the node wins. Otherwise `zoweave agent recover` ends the conflict. The old key is revoked in both cases, and a copy without the secret cannot recover.
 
