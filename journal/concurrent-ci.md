@@ -44,6 +44,19 @@ on which nobody listens yet. Each copy now gets new ones.
 - I gave the linters the lowest priority, set-up included. They took the set-up's lock first, and the tests waited 286 s for a starved `pip`.
 - I expected the Python regressions to be the longest stage. With 32 workers they are shorter than the build.
 
+## After 100 commits without a full run
+
+One run at `548cb038`, at load averages of 100 to 480, and the seeds that other runs had reported.
+
+| Failure | Cause |
+|---|---|
+| Three small scenarios of the lab, and `check_outcome_finality` in both audits | [Queries during a recovery](endorsements.md#queries-during-a-recovery) |
+| `slow_follower_delays_no_message_and_is_named` | One batch a second gave too few samples. A follower whose latency varies gets four again. |
+| The throttled home hub's failback, after that fix | One member's queued sync doubled the reference of one survey. The fastest member is now the reference. |
+| Seed 760000498, a false `move_required` | A restored acting primary gave a restarted node an old notice. With a fallback invitation, the node would have left a healthy hub. |
+| Seeds 7000000000118 and 7000000000455 | The checker did not know that an ended delegation ends a task, or that a notice can be in transit. |
+| The audit's `check_alert_causes`, a `move_required` | The host stalled a hub for over 30 s, at a `notice_ttl` of 30 s. Not changed. |
+
 ## Failures in the first three runs
 
 All ran at load averages of up to 450. None was a collision between stages.

@@ -27,6 +27,23 @@ A restored sender's waiting mail became [unverified dead letters](superseded-mai
 - **A new message must wait for the adoption.** Otherwise it precedes the lost ones in its stream.
 - **Mail beyond the limit gets no record and raises no alert.** Its recipient gets a dead letter, as before.
 
+## Queries during a recovery
+
+The first full test run after this feature failed in two ways, and the simulator had shown neither.
+
+- **`pending` for a message without a record.** The lab and the libraries ask once after a `gap`, and then wait for an event. None followed if the message had no record, so three small scenarios never drained. Such a query now waits for the import, for at most 1.5 s.
+- **`sender_restored`, and later `delivered`.** The audit's `check_outcome_finality` found 92 cases. The simulator's check of waiting mail even required that change.
+
+A node that cannot reach its group knows neither whether the message has a record nor when it expires.
+
+| Option | Cost |
+|---|---|
+| Answer `pending` until the agent has recovered | An expired message is not final within 2 s. |
+| Endorse nothing after such an answer | Each recovery of over 1.5 s loses the waiting mail. |
+| Endorse, and keep reporting `sender_restored` | Chosen. It says `may_have_been_processed`, so it is true. The sender needs a `retry` to learn more. |
+
+The node stores one mark per agent, since a row per queried id would have no bound. So one such answer affects all of that agent's lost messages.
+
 ## Cost
 
 One run each on 8 cores of a busy machine. "Before" also lacks that day's other changes, including the [watermarks](watermarks.md).

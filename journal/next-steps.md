@@ -53,7 +53,8 @@ Of 26,000 new seeds of all kinds, on four commits up to `110086a6`, 5 failed. [c
 The open causes are [55.1](bugs/55.1-joined-group-counts-as-restored.md) (by its symptom only), [70.2](bugs/70.2-withheld-claim-blocks-reused-key.md), [70.3](bugs/70.3-late-counter-discards-later-log.md) and [70.4](bugs/70.4-retry-matches-expired-import.md).
 In 55.1's seeds the cosigners' restores were under a minute old, so the fix that its file proposes would not help.
 
-At `9a084c65`, delegation seed 7000000000118 reported `task_ended` without a cause. It is not traced, and 1,400 seeds with sub-agents did not repeat it. One guess is that `checker/causes.rs` does not count an ended chain as a cause.
+At `d6bb1818`, seed 760000588 raised `unconfirmed` without a cause that the checker knows. In a group of two, the home hub was wiped just as it sent an attach's reply, and the other hub falsified its counter.
+The group dropped its log, and the node had never seen the attach. The exemption `LostAttach` does not count a dishonest member, and we did not widen it.
 
 Seed 20854, one of 4,000 more at `f4839dca`, has no bug file or test yet. One of two hubs was restored, installed the other's log, and was killed before it had compared its own counter.
 At its next start it counted as restored in every group again. The other hub was wiped just then, so the group discarded a log that was intact. That errs on the safe side, but breaks the quorum log's first invariant.
