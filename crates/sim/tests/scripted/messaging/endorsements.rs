@@ -198,6 +198,11 @@ fn outcome_that_precedes_a_slow_recovery_is_final_and_the_mail_is_still_processe
     assert_eq!(query_failure(&mut simulation, &alice, messages[0]), expected);
     let is_delivery = |observation: &Observation| matches!(observation, Observation::NodeEvent { event: EventData::Outcome(outcome), .. } if outcome.failure.is_none());
     assert!(!simulation.history().observations().any(is_delivery));
+
+    simulation.repeat_request(messages[0]);
+    simulation.run_for(SETTLE_TIME);
+    assert_eq!(query_failure(&mut simulation, &alice, messages[0]), None);
+    assert_eq!(list_handled_payloads(&simulation, 1), ["0", "1", "2"]);
 }
 
 #[test]
