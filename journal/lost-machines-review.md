@@ -23,6 +23,8 @@ A model that had written none of these read the code, and then tried its ideas i
 
 - A node that is restored to before its evacuation, with an older journal and another fallback hub, forked no log. I tried a backup and an empty disk, with and without the hub's removal and a restart of all hubs. With a backup and a listed hub, its agent is in `conflict` until an operator recovers it.
 - A node that reaches only its fallback hub for two `notice_ttl` forks no log. Its move ends after the partition, as a recovery, so this wrong decision also costs its tasks.
+- The register moves without a recovery while either replica is paused, from before its seal or from that moment on.
+- A clock that jumps ahead by two thirds of `notice_ttl`, at the node or at the acting primary, moves no agent in a short outage.
 - By reading only: a watermark covers a repetition whichever send's claim was dropped, and a clock that steps back only fails more mail. A resume and a takeover record all pages again. Mail of 0.3 gets no record, and all watermarks apply to it.
 
 ## The changed checks
@@ -35,4 +37,4 @@ A model that had written none of these read the code, and then tried its ideas i
 
 ## Not tried
 
-The register's move with a paused replica, a dishonest cosigner that triggers a move, the capture of a former name, clock jumps against the loss detector, endorsed files, and members that drop different claims.
+A dishonest cosigner that triggers a move, the capture of a former name, endorsed files, and members that drop different claims.

@@ -560,3 +560,54 @@ fn creation_that_waits_for_a_lost_hub_completes_at_the_fallback_hub() {
     assert_eq!(states[1], AgentState::Attached);
     assert_eq!(states[0], AgentState::Attached, "bug 89.1: the creation waits");
 }
+
+#[test]
+fn replica_that_is_paused_while_the_register_moves_causes_no_recovery() {
+    for (paused_replica, is_paused_at_seal) in
+        [(0, false), (0, true), (STANDBY, false), (STANDBY, true)]
+    {
+        let (mut simulation, alice, bob) = start_with_standby();
+        let is_sealed = std::rc::Rc::new(std::cell::Cell::new(false));
+        let flag = is_sealed.clone();
+        simulation.set_frame_filter(move |_, _, frame| {
+            if let Frame::Register(
+                RegisterFrame::Reply { register: Some(register), .. }
+                | RegisterFrame::Changed(register),
+            ) = frame
+            {
+                flag.update(|is_sealed| is_sealed || register.next_hub.is_some());
+            }
+            FrameAction::Deliver
+        });
+        simulation.stop_host(HUB, StopKind::PowerLoss);
+        let delay = if is_paused_at_seal { MOVE_DEADLINE } else { WAIT };
+        assert_eq!(simulation.run_until(delay, |_| is_sealed.get()), is_paused_at_seal);
+        simulation.pause_host(Host::Node(paused_replica));
+        simulation.run_for(MOVE_DEADLINE);
+
+        simulation.resume_host(Host::Node(paused_replica));
+        simulation.start_host(HUB);
+        simulation.run_for(WAIT);
+        simulation.wait_for_replicas();
+
+        assert_attached_at(&mut simulation, &alice, "hub3");
+        assert_eq!(simulation.get_agent_info(&alice).fence, 0);
+        assert_messages_flow(&mut simulation, &alice, &bob);
+        simulation.check_promises().unwrap();
+    }
+}
+
+#[test]
+fn one_fast_clock_in_a_short_outage_moves_no_agent() {
+    for host in [NODE, Host::Hub(1)] {
+        let (mut simulation, alice, _) = start_with_fallback();
+        simulation.stop_host(HUB, StopKind::Kill);
+        simulation.run_for(5 * SECOND);
+        simulation.set_clock_offset(host, NOTICE_TTL.as_millis() as i64 * 2 / 3);
+        simulation.run_for(NOTICE_TTL / 8);
+        simulation.start_host(HUB);
+        simulation.run_for(WAIT);
+
+        assert_eq!(simulation.get_agent_info(&alice).address, alice.address, "{host:?}");
+    }
+}
