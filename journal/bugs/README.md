@@ -410,6 +410,9 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [73.4](73.4-forged-attachment-is-resumed.md) An honest primary resumes a forged attachment
 - [75.1](75.1-backlogged-cosigner-reports-clone.md) Backlogged cosigners report a restored hub as a clone
 - [83.1](83.1-cold-start-under-acting-primary.md) An agent at an acting primary gets no notice after a cold start
+- [85.1](85.1-erased-message-stays-pending.md) An erased message stays pending after a restore
+- [85.2](85.2-endorsement-changes-final-outcome.md) An endorsement changes a final outcome
+- [85.3](85.3-old-notice-declares-hub-lost.md) An old notice makes a restarted node declare its hub lost
 - [86.1](86.1-primary-deletes-access-entries.md) A dishonest primary erases a block at all members
 - [86.2](86.2-node-misses-rule-behind-primary.md) A node that reaches only its primary misses a rule from before the upgrade
 - [86.3](86.3-former-group-lifts-block.md) A thief lifts a block through the group that the node has left
