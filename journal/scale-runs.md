@@ -8,3 +8,76 @@ One machine with 32 cores is saturated by 100 hubs, and cannot hold six hubs wit
 2. Does `fleet/design-target.toml` hold with one machine at half speed, and how much does a hub's CPU time per message grow from 40 hubs? That takes 125 machines with 8 cores.
    A run with fewer hubs at the same load per hub comes first, and the full size only once that passes.
 3. Do both survive a real power loss and a lost data center at the peak?
+
+## Method
+
+Virtual machines with 8 cores in three areas, with round trips of 80, 230 and 300 ms, and the `timing` profile. Their traffic passes through tunnels that use their cores. Each column is one run on another set
+of machines, and their hosts took very different shares of the CPU time. So the runs do not separate a change's gain from the machines' speed. The limits are counted as in [main-job.md](main-job.md#method).
+
+## The design target
+
+Eight hubs and their nodes share a machine. The hub with 100,000 agents has its own, and its nodes four more. One machine is throttled to half speed.
+
+| | Limit | 0.3 | A: `9a084c65` | B: `b939136d` | C: limited races, eightfold backoff | D: limited races, and a power loss |
+|---|---|---|---|---|---|---|
+| Hubs; machines | | 1,000; 125 | 121; 20 | 1,000; 125 | 1,000; 125 | 1,000; 125 |
+| Stolen: mean; worst machine | | 20%; 54% | 25%; 66% | 23%; 56% | 7%; 40% | 17%; 49% |
+| Expired; violations | | 19,884; 4 | 0; 0 | 14,778; 216 | 0; 0 | 0; 0 |
+| Background, `delivered`: p50; p99, ms | 174; 614 | 822; 84,300 | 397; 1,750 | 464; 59,000 | 240; 1,230 | 323; 3,040 |
+| Burst: p50; p99 | 174; 614 | 1,330; 94,400 | 682; 2,530 | 1,090; 58,500 | 397; 1,160 | 788; 14,300 |
+| Longest wait, s | 0.6 | expired | 6.4 | expired | 22.8 | 28.6; 7.4 before the power loss |
+| Revocation p99, ms | | 11,700 | 717 | 22,100 | 460 | 849 |
+| Hubs' CPU per message during the rotations, ms | | 8.9 | 5.06 | 6.45 | 5.41 | 5.52 |
+
+B's violations are expiries that a starved node published, or the lab read, over 2 s late. In D four machines with 32 hubs and their nodes lost power 4 s before the burst, and started again 3 s later.
+Their applications were down too, so 28,533 scheduled messages were never submitted. No run has lost a whole data center for longer.
+
+| Run D, phase | `delivered`: p50; p99, ms | Hubs finished, ms after the phase: 50%, 90%, last | Computing; kernel and sending; disk wait; stolen; idle | Per message: hubs' and nodes' CPU, ms; packets | The last ones |
+|---|---|---|---|---|---|
+| First 5 s | 615; 2,910 | 1,330, 2,120, 5,520 | 21%; 25%; 9%; 18%; 28% | 12.0; 5.0; 341 | First contacts, which open links |
+| 21,000/s | 367; 1,600 | 518, 842, 2,410 | 17%; 21%; 12%; 19%; 31% | 6.2; 4.6; 170 | First contacts with machines that lost 32 to 56% |
+| And 208 rotations/s | 261; 998 | 501, 763, 1,700 | 15%; 21%; 12%; 17%; 34% | 5.5; 4.6; 157 | First contacts, also between idle machines; we infer cut pairs |
+| 51 hubs restored | 295; 1,520 | 579, 2,400, 4,720 | 17%; 23%; 12%; 16%; 32% | 6.7; 4.6; 202 | Mail to and from one hub |
+| Power loss and burst | 506; 12,900 | 455, 608, 836 | 19%; 23%; 12%; 16%; 31% | 3.7; 3.2; 123 | Mail to and from single hubs, by the times those that lost power |
+
+The median is within twice the limit in C, and in D from the rotations until the burst. Rotations no longer add CPU time ([aggregation.md](aggregation.md)). From 121 to 1,000 hubs the hubs' CPU per message grew by 7, 9 and 27%;
+the target counts from 40 hubs, which we did not run.
+
+### The collapse at half speed
+
+It appeared only at full size: with 121 hubs, three machines lost over half their CPU time and kept delivering. In B the worst machine's hubs changed to a tunnel 357 times, and about 2,500 such changes
+at other hubs had them as their target. Their CPU time rose from 1.1 to 2.7 cores, and connections timed out for 150 s. All links of a starved machine stall at once, and each end took its stall for a broken path.
+We infer that the handshakes kept the machine overloaded; that run has no profile.
+
+| Change, for passive links among over 129 hubs | Result |
+|---|---|
+| A stall starts a race after 2 s, a hub starts at most 8 attempts a second, and a tunnel retries the direct path each minute. | A simulated pause of 2.5 s causes no tunnel request instead of 3 per peer. |
+| The delay between attempts grows eightfold. | Withdrawn. It probably caused C's 22.8 s, just after the restores. 47 paths that broke at once took 100 s in the simulator. |
+| Transit hubs with an active link come first, since a passive link can have been broken for minutes. | With the first row, those 47 paths take 20.6 s, against 77.8 s before. A burst of 128 attempts instead of 32 changed nothing. |
+
+Neither C nor D collapsed, but their worst machines were faster than B's. So the fix is likely, and not proved.
+
+**What stands in the way** of the longest wait is a hub's start under load. In D most hubs had a message that waited 22 s, although the machines were off for 3 s. A starting hub needs two handshakes with each of 1,000 peers,
+which take about 3 s of CPU time, and eight hubs shared each machine. We did not trace how much of the wait that explains. One link for both directions and TLS resumption are untried.
+
+## The platform
+
+These runs have 42 hubs instead of 100 on 25 machines, with all six large hubs and the full load on the largest. The full size did not run, since this one fails.
+
+PLATFORM_TABLE
+
+A second run, at `35ad7058`, profiled the largest hub. We released its machines before their check had ended, so it has no report.
+
+| Its machine thread, 97 to 99% busy | At 30 s | At 73 s, with rotations |
+|---|---|---|
+| Envelopes forwarded per second, two per message; required are 50,000 | about 10,000 | about 7,000 |
+| Lookups | 21% | 17% |
+| Serving a lagging follower's copy of the log | 21% | |
+| Relay | 20% | 17% |
+| Sessions | 8% | 15% |
+| Witness and broadcast | 5% | 28% |
+| Across those: reads from the store; signatures | 43%; under 2% | 21%; 9% |
+
+**What stands in the way** is that one thread. It spends about 200 µs per message on these machines, and has 40. The profile is flat, so no local change gains five times, while the machine's other cores are idle.
+After its restore, that hub took 263 s to catch up beside the load. The next design must divide a hub's agents among threads, or at least answer lookups and verify events elsewhere.
+The index-block cache was enlarged after this profile, and its gain by itself is not measured. [large-group.md](large-group.md) has the work on one machine.
