@@ -64,7 +64,7 @@ All of this was read.
 
 | Change | Result |
 |---|---|
-| An emergency rotation during a lost link is no recovery | **A copy with the secret that has attached meanwhile keeps the agent.** Open ([88.2](bugs/88.2-copy-wins-after-lost-link.md)). P3 and P4 held: if the copy has claimed mail, the next login forces a recovery. A restored node has started, and so never takes this path. |
+| An emergency rotation during a lost link is no recovery | **A copy with the secret that has attached meanwhile keeps the agent.** Reverted ([88.2](bugs/88.2-copy-wins-after-lost-link.md)). P3 and P4 held: if the copy has claimed mail, the next login forces a recovery. A restored node has started, and so never takes this path. |
 | The window of lookups | **Held queries starved other first contacts.** Fixed ([88.3](bugs/88.3-held-lookups-starve-first-contact.md)). Under a lasting overload, a lookup that waits for 15 s still loses its turn. |
 | Renewals in pages | Read: each is a whole round with its own exclusions, and a pass counts from its first. |
 | Capacity hints | Read: they rank above failure domains and regions, so a hint can cost a group its spread. They rank below operators. |

@@ -1,6 +1,6 @@
 # 88.2 An emergency rotation after a lost link leaves the agent to a copy
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -16,6 +16,10 @@ A displaced process stopped only for an emergency rotation that raised the fence
 
 With `--replace-secret` the node wins. Otherwise `zoweave agent recover` ends the conflict. The old key is revoked in both cases, and a copy without the secret cannot recover.
 
+## Fix
+
+That change is reverted, so such a rotation is a recovery again, as in 0.3. It ends the agent's tasks, which fails hundreds in each failover during 2,500 rotations a second.
+
 ## Failed attempt
 
 We let `StaleLog` count any emergency rotation as superseding while no process had attached with a later key. That fixed this case. But a restored node then entered `conflict` when a peer brought back
@@ -25,4 +29,4 @@ To tell those apart, the statement must say that it was signed while detached, o
 
 ## Tests
 
-`crates/sim/tests/scripted/identity/failover_clones.rs`: `emergency_rotation_after_a_lost_link_displaces_a_copy_that_attached_meanwhile` is an expected failure.
+`crates/sim/tests/scripted/identity/failover_clones.rs`: `emergency_rotation_after_a_lost_link_displaces_a_copy_that_attached_meanwhile`.

@@ -29,7 +29,6 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [87.5](87.5-mail-waits-for-lost-sub-agent.md) Mail for a sub-agent that a restore has lost waits until it expires
 - [87.6](87.6-sub-agents-use-up-the-share.md) Retired sub-agents use up their invitation's share for ever
 - [87.9](87.9-owner-repeats-post-to-restored-reader.md) A channel's owner can repeat a post to a restored reader
-- [88.2](88.2-copy-wins-after-lost-link.md) An emergency rotation after a lost link leaves the agent to a copy
 - [89.1](89.1-agents-stay-at-lost-hub.md) Sub-agents and waiting creations stay at a lost hub
 - [89.2](89.2-planted-backup-is-restored.md) A backup that someone else wrote to the bucket is restored
 
@@ -424,5 +423,6 @@ components. `scripts/check_bug_index.py --write` generates this page.
 - [87.8](87.8-readers-verify-different-posts.md) Readers of an honest owner's channel verify different posts
 - [87.10](87.10-owner-keeps-pending-stranger.md) A channel's owner looks up a stranger's forged chain without end
 - [88.1](88.1-aggregator-suppresses-revocation.md) A dishonest aggregator suppresses a revocation
+- [88.2](88.2-copy-wins-after-lost-link.md) An emergency rotation after a lost link leaves the agent to a copy
 - [88.3](88.3-held-lookups-starve-first-contact.md) Held lookups starve a first contact with another agent
 - [88.4](88.4-emergency-rotation-returns-unwitnessed.md) An emergency rotation returns unwitnessed although its notice is on the way

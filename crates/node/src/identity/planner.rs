@@ -233,8 +233,6 @@ impl Identity {
         } else if !controller.has_permit() {
             self.cosigners.submit_tip(context, controller);
             return self.plan_attach(context, links, id);
-        } else if self.sessions[id].has_only_lost_link() && !controller.has_pending_departure() {
-            // The login after the rotation still compares the agent's state with the group's.
         } else if !self.sessions[id].is_detached_by_rotation() {
             controller.begin_recovery(RecoveryCause::DetachedRotation);
             draft = self.keys.draft_rotation(id)?;

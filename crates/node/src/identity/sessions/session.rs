@@ -139,12 +139,6 @@ impl Session {
         self.is_ended_by_rotation
     }
 
-    /// Whether no verdict has followed the loss of the agent's link or primary. No other process can tell
-    /// that from an epoch whose link has died unnoticed.
-    pub fn has_only_lost_link(&self) -> bool {
-        self.is_resumable
-    }
-
     /// Whether the agent has no link, and the latest attempt to reach its hub failed.
     pub fn is_hub_unreachable(&self, links: &Links) -> bool {
         self.slot.is_none_or(|slot| {

@@ -57,7 +57,6 @@ fn change_by_another_copy_forks_no_log_while_the_displaced_copy_runs() {
 }
 
 #[test]
-#[should_panic(expected = "bug 88.2: replace_secret = false, has_claimed = false")]
 fn emergency_rotation_after_a_lost_link_displaces_a_copy_that_attached_meanwhile() {
     for (replace_secret, has_claimed) in
         [(true, false), (true, true), (false, false), (false, true)]
@@ -84,8 +83,8 @@ fn emergency_rotation_after_a_lost_link_displaces_a_copy_that_attached_meanwhile
 
         let case = format!("replace_secret = {replace_secret}, has_claimed = {has_claimed}");
         let states = get_stable_states(&mut simulation, [&alice, &copy]);
-        assert_eq!(states, [AgentState::Attached, AgentState::Conflict], "bug 88.2: {case}");
-        assert_eq!(simulation.get_agent_info(&alice).fence > 0, has_claimed, "{case}");
+        assert_eq!(states, [AgentState::Attached, AgentState::Conflict], "{case}");
+        assert!(simulation.get_agent_info(&alice).fence > 0, "{case}");
         simulation.check_promises().unwrap();
     }
 }

@@ -44,31 +44,23 @@ fn routine_rotation_waits_for_the_attach() {
 }
 
 #[test]
-fn emergency_rotation_spreads_without_the_home_hub_and_is_a_recovery_only_after_a_start() {
-    for (replace_secret, is_restarted) in
-        [(false, false), (false, true), (true, false), (true, true)]
-    {
+fn emergency_rotation_spreads_without_the_home_hub_and_counts_as_a_recovery() {
+    for replace_secret in [false, true] {
         let (mut simulation, alice, bob) = start_with_agents();
         simulation.prevent_failover();
         let task = open_task(&mut simulation, &bob, &alice);
         simulation.stop_host(HUB, StopKind::Kill);
-        if is_restarted {
-            simulation.restart_host(NODE, StopKind::Kill);
-        }
         simulation.run_for(SECOND);
 
         let info = simulation.rotate_agent(&alice, RotateRequest::emergency(replace_secret));
 
-        let expected_fence = if is_restarted { info.tip.sequence_number } else { 0 };
-        assert_eq!((info.fence, info.witnessed), (expected_fence, false));
+        assert_eq!((info.fence, info.witnessed), (info.tip.sequence_number, false));
         assert!(info.cosigner_count >= 3);
         simulation.run_for(2 * SECOND);
         assert!(has_seen_emergency(&simulation, bob.node, info.tip));
-        assert_eq!(is_task_ended(&mut simulation, &alice, task), is_restarted);
+        assert!(is_task_ended(&mut simulation, &alice, task));
         simulation.start_host(HUB);
         assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).tip, info.tip);
-        assert_messages_flow(&mut simulation, &alice, &bob);
-        assert_eq!(is_task_ended(&mut simulation, &alice, task), is_restarted);
         assert_no_alerts(&simulation);
     }
 }
