@@ -313,10 +313,12 @@ impl Dialer {
         transit_hubs: impl IntoIterator<Item = (HubId, u32)>,
     ) -> Option<LinkId> {
         let candidates = transit_hubs.into_iter().filter(|(hub, _)| *hub != destination.hub);
+        // The few best hubs are near each other, and so often share a broken path to the destination.
+        let min_rank = u32::from(self.is_sparse && self.backoff.failure_count() > 0);
         // Ties are broken at random, which spreads the load.
         let (transit_hub, _) = candidates.min_by_key(|(hub, rank)| {
             (
-                rank.saturating_add(*self.failure_counts.get(hub).unwrap_or(&0)),
+                min_rank.max(*rank).saturating_add(*self.failure_counts.get(hub).unwrap_or(&0)),
                 io.rng.random::<u32>(),
             )
         })?;
