@@ -21,6 +21,17 @@ The quorum log, placement by area and popular agents each changed a line of the 
 Resumed sessions and congestion windows added three more: a thief learns which agents of a node get mail ([73.3](bugs/73.3-thief-learns-of-other-agents-mail.md)), a forged attachment outlives
 its primary's view ([73.4](bugs/73.4-forged-attachment-is-resumed.md)), and one node's fault can delay mail for its neighbors ([73.5](bugs/73.5-congestion-window-holds-mail.md)). The first two are fixed, and the third in part.
 
+Later changes added these:
+
+| Change | What is weaker |
+|---|---|
+| [Aggregation](scale-review.md), with 16 or more hubs | A dishonest hub can have 1.4 GiB more stored per retention, and as the aggregator delay a revocation by over a second. |
+| [Access lists in the quorum log](access-and-upgrade-review.md) | A thief with the invitation gains in two narrow cases after a move, and only standby members get a direct copy. |
+| The fix of [55.1](bugs/55.1-joined-group-counts-as-restored.md) | By reading, a restored hub counts as intact if it rejoins a group that it left before the file's `former_groups`. |
+| [Endorsements](lost-machines-review.md) | A missing body blocks its stream's new mail for 60 s. |
+| [Limited races](scale-runs.md), with over 129 hubs | A path that breaks under an open passive link is avoided 2 s later. |
+| Sub-agents | Every agent's token can create them, and so use up its invitation's share (87.6). |
+
 ## Why 57.3 stays
 
 Take a group of six, whose primary P and backup B are intact.

@@ -53,7 +53,8 @@ We infer that the handshakes kept the machine overloaded; that run has no profil
 |---|---|
 | A stall starts a race after 2 s, a hub starts at most 8 attempts a second, and a tunnel retries the direct path each minute. | A simulated pause of 2.5 s causes no tunnel request instead of 3 per peer. |
 | The delay between attempts grows eightfold. | Withdrawn. It probably caused C's 22.8 s, just after the restores. 47 paths that broke at once took 100 s in the simulator. |
-| Transit hubs with an active link come first, since a passive link can have been broken for minutes. | With the first row, those 47 paths take 20.6 s, against 77.8 s before. A burst of 128 attempts instead of 32 changed nothing. |
+| Transit hubs with an active link come first, since a passive link can have been broken for minutes. | One seed gave 20.6 s for those paths against 77.8 s, and we took that for a gain. Six seeds gave 13 to 243 s, against 17 to 56 s without any of these changes. D ran with this rule. |
+| Only the first attempt prefers them. | 10 to 19 s in five seeds, and 44 s in one. A hello that also resets a stalled link's backoff added nothing. |
 
 Neither C nor D collapsed, but their worst machines were faster than B's. So the fix is likely, and not proved.
 
