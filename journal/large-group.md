@@ -20,7 +20,7 @@ and steps took up to 485 ms. The backlog had not drained after 92 s. We profiled
 | Rotations touch every bucket of the replica, so each pass hashed all entries again from disk, and each pull read them: a quarter of a follower's steps | A busy group's fingerprints and entries stay in memory. |
 | A saturated hub answered 125 held queries per step, fewer than arrived | Held queries and logins are urgent jobs with a larger share of the step. |
 | After a failback the home hub has no notices, so each lookup needs a round until the renewal reaches its agent | A large hub renews 8,192 notices per round. |
-| An emergency rotation of an agent whose link was lost counted as a recovery, and failed its tasks | It keeps its tasks unless the node's state is in doubt. |
+| An emergency rotation of an agent whose link was lost counted as a recovery, and failed its tasks | It kept its tasks unless the node's state was in doubt. That is reverted ([88.2](bugs/88.2-copy-wins-after-lost-link.md)), but the figures below include it. |
 
 | 200,000 agents | Before (two runs) | After |
 |---|---|---|

@@ -19,7 +19,7 @@
 | Required | Measured | What stands in the way, and the next step |
 |---|---|---|
 | 1,000 hubs: longest wait 10 s | 22.8 s; 28.6 s with a power loss, and 7.4 s before it | A hub's start under load. The final rules for races have not run on separate machines, and no run has lost a whole data center. |
-| 25,000 messages a second through a hub with 500,000 agents | About 5,000, and it collapses beyond that | Its one thread. Receipts also lag far behind handlers in `limits/cold-overload`, which is not traced ([large-group.md](large-group.md)). |
+| 25,000 messages a second through a hub with 500,000 agents | It forwards a fifth of that, and delivers almost nothing. | Its one thread. Receipts also lag far behind handlers in `limits/cold-overload`, which is not traced ([large-group.md](large-group.md)). |
 | A fault adds at most 3 s. | An agent that rotates while its home hub is away waits for that hub. | Only the home hub signs notices. |
 | Hubs' CPU per message grows by a quarter from 40 hubs. | 7 to 27% from 121 | Two handshakes per pair of hubs |
 

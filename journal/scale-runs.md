@@ -65,9 +65,22 @@ which take about 3 s of CPU time, and eight hubs shared each machine. We did not
 
 These runs have 42 hubs instead of 100 on 25 machines, with all six large hubs and the full load on the largest. The full size did not run, since this one fails.
 
-PLATFORM_TABLE
+| | `f4189ece` | `d286e95f` | Required |
+|---|---|---|---|
+| Background delivered; about 43% of it does not involve the largest hub | 27% | 42% | all |
+| Delivered to the busy node | 0.2% | 1.0% | all |
+| Tasks completed, of 57,000 | 0 | 1 | all |
+| Violations; false alerts | 73,254; 1 | 0; 0 | none |
+| Revocation p50; p99, s | 28; never | 4.8; 25 | p99 2 |
+| The largest hub's catch-up after its restore | over 5 minutes | 16.5 s | |
+| Before the faults: computing; kernel and sending; disk wait; stolen; idle | 18%; 18%; 8%; 20%; 37% | 24%; 20%; 12%; 7%; 38% | |
+| The largest hub's cores in use, of 8 | 1.5 | 1.7 | |
 
-A second run, at `35ad7058`, profiled the largest hub. We released its machines before their check had ended, so it has no report.
+So the largest hub still collapses: it delivers almost nothing instead of what it could, from the first seconds on. The last ones were all mail to or from that hub, and no phase has a finite median.
+The first run's violations were messages that the senders accepted only at the end of the drain, and tasks that rotations of detached agents ended. Its alert was [75.1](bugs/75.1-backlogged-cosigner-reports-clone.md).
+The second build still had the change that [88.2](bugs/88.2-copy-wins-after-lost-link.md) reverted, so today's would end more tasks.
+
+A run between those, at `35ad7058`, profiled the largest hub. We released its machines before their check had ended, so it has no report.
 
 | Its machine thread, 97 to 99% busy | At 30 s | At 73 s, with rotations |
 |---|---|---|
@@ -79,6 +92,6 @@ A second run, at `35ad7058`, profiled the largest hub. We released its machines 
 | Witness and broadcast | 5% | 28% |
 | Across those: reads from the store; signatures | 43%; under 2% | 21%; 9% |
 
-**What stands in the way** is that one thread. It spends about 200 µs per message on these machines, and has 40. The profile is flat, so no local change gains five times, while the machine's other cores are idle.
-After its restore, that hub took 263 s to catch up beside the load. The next design must divide a hub's agents among threads, or at least answer lookups and verify events elsewhere.
+**What stands in the way** is that one thread. It spends about 100 µs per forwarded envelope on these machines, and has 20. The profile is flat, so no local change gains five times, while the machine's other cores are idle.
+That it delivers far less than it forwards is a second fault, which we have not traced. The next design must divide a hub's agents among threads, or at least answer lookups and verify events elsewhere.
 The index-block cache was enlarged after this profile, and its gain by itself is not measured. [large-group.md](large-group.md) has the work on one machine.
