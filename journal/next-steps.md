@@ -65,7 +65,7 @@ The runs on 40 machines predate resumed sessions, the machine thread and the con
 
 ## Unfixed bugs
 
-The README's [known issues](../README.md#known-issues) rank them, and each [bug's file](bugs/README.md) says what a fix needs, or why none exists.
+The [known issues](bugs/known-issues.md) rank them, and each [bug's file](bugs/README.md) says what a fix needs, or why none exists.
 CI skips only the slow test of 29.11. [promises-against-0.3.md](promises-against-0.3.md) lists the cases in which 0.3 did better.
 
 One fix was withdrawn, and is in the history only: `15d92a09` for [7.13](bugs/7.13-unoffered-claims-fail.md).

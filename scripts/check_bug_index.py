@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks the bug index and the README's known issues against the files in journal/bugs."""
+"""Checks the bug index and the lists of known issues against the files in journal/bugs."""
 
 import argparse
 import re
@@ -9,12 +9,15 @@ from pathlib import Path
 
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
 INDEX_PATH = ROOT_DIRECTORY / "journal/bugs/README.md"
+KNOWN_ISSUES_PATH = ROOT_DIRECTORY / "journal/bugs/known-issues.md"
+MAX_README_ISSUE_COUNT = 10
 STATES = ("open", "partly fixed", "fixed")
 HEADER_PATTERN = re.compile(rf"# (\d+\.\d+) (.+)\n+State: ({'|'.join(STATES)})\n")
 INDEX_INTRODUCTION = """# Bugs
 
 Each file has a bug's symptom, cause, fix, tests and cost. Two files with one id cover different
-components. `scripts/check_bug_index.py --write` generates this page.
+components. `scripts/check_bug_index.py --write` generates this page. The
+[known issues](known-issues.md) rank the unfixed bugs.
 """
 
 
@@ -29,7 +32,7 @@ class Bug:
 def read_bugs() -> list[Bug]:
     """Returns the bugs in the order of their ids. Exits if a file's header is malformed."""
     bugs = []
-    for path in sorted(set(INDEX_PATH.parent.glob("*.md")) - {INDEX_PATH}):
+    for path in sorted(set(INDEX_PATH.parent.glob("*.md")) - {INDEX_PATH, KNOWN_ISSUES_PATH}):
         header = HEADER_PATTERN.match(path.read_text(encoding="utf-8"))
         if header is None or not path.name.startswith(f"{header[1]}-"):
             sys.exit(f"{path}: expected '# ID Title' with the file's id, then 'State:' in {STATES}")
@@ -65,14 +68,29 @@ def find_index_errors(bugs: list[Bug], index: str) -> list[str]:
     return errors
 
 
-def find_known_issue_errors(bugs: list[Bug], readme: str) -> list[str]:
-    section = get_section(readme, "Known issues")
-    listed = set(re.findall(r"^- \[[\d.]+\]\(journal/bugs/([^)]+)\) \S", section, re.MULTILINE))
+def find_known_issue_errors(bugs: list[Bug], known_issues: str) -> list[str]:
+    listed = set(re.findall(r"^- \[[\d.]+\]\(([^)]+)\) \S", known_issues, re.MULTILINE))
     unfixed = {bug.file_name for bug in bugs if bug.state != "fixed"}
+    page = KNOWN_ISSUES_PATH.relative_to(ROOT_DIRECTORY)
     return [
-        *(f"README.md: the known issues lack {name}" for name in sorted(unfixed - listed)),
-        *(f"README.md: issue {name} is fixed or has no file" for name in sorted(listed - unfixed)),
+        *(f"{page} lacks {name}" for name in sorted(unfixed - listed)),
+        *(f"{page}: issue {name} is fixed or has no file" for name in sorted(listed - unfixed)),
     ]
+
+
+def find_readme_errors(readme: str, known_issues: str) -> list[str]:
+    """Checks that each of the README's issues repeats a line of `known_issues`."""
+    section = get_section(readme, "Known issues")
+    section = section.replace("](journal/bugs/", "](").replace("](docs/", "](../../docs/")
+    entries = [line for line in section.splitlines() if line.startswith("- ")]
+    errors = [
+        f"README.md: journal/bugs/known-issues.md lacks the line {entry!r}"
+        for entry in entries
+        if entry not in known_issues.splitlines()
+    ]
+    if len(entries) > MAX_README_ISSUE_COUNT:
+        errors.append(f"README.md has {len(entries)} known issues, over {MAX_README_ISSUE_COUNT}")
+    return errors
 
 
 def main() -> None:
@@ -84,7 +102,9 @@ def main() -> None:
         INDEX_PATH.write_text(format_index(bugs), encoding="utf-8")
     errors = find_index_errors(bugs, INDEX_PATH.read_text(encoding="utf-8"))
     readme = (ROOT_DIRECTORY / "README.md").read_text(encoding="utf-8")
-    errors += find_known_issue_errors(bugs, readme)
+    known_issues = KNOWN_ISSUES_PATH.read_text(encoding="utf-8")
+    errors += find_known_issue_errors(bugs, known_issues)
+    errors += find_readme_errors(readme, known_issues)
     if errors:
         sys.exit("\n".join(errors))
 

@@ -1,7 +1,8 @@
 # Bugs
 
 Each file has a bug's symptom, cause, fix, tests and cost. Two files with one id cover different
-components. `scripts/check_bug_index.py --write` generates this page.
+components. `scripts/check_bug_index.py --write` generates this page. The
+[known issues](known-issues.md) rank the unfixed bugs.
 
 ## Open
 
