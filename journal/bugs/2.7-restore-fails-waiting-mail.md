@@ -38,3 +38,9 @@ Watermarks avoid this for one stream, whose claims form a prefix, but not for an
 
 After a restore of an agent with over 32,768 claims, waiting mail can fail as `outcome_unknown` if the dropped claims belong to over 32,768 streams, or were out of order in their stream.
 So can a message with an idempotency key whose sender has recovered too, since it may repeat a dropped claim.
+
+An entry holds 32,768 claims, and a [watermark](../../docs/protocol/session-log.md#watermarks) for the earlier ones of each stream. A restore of an agent that busy fails unclaimed mail only in these cases:
+
+- The dropped claims belong to over 32,768 streams or to mail of 0.3, or the group's log exceeds its share of the primary's disk.
+- A later message of the same stream was logged first: it overtook a file, came from a clone, another backup or a clock that was ahead, or failed among over 32,768 [markers](../../docs/protocol/session-log.md#markers).
+- The message has an idempotency key, and its sender has recovered since a dropped claim of that stream. This includes a later message whose sender has not yet learned of the restore, or has lost that knowledge.

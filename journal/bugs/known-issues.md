@@ -1,6 +1,7 @@
 # Known issues
 
-These are all the open and partly fixed [bugs](README.md), worst first.
+These are all the open and partly fixed [bugs](README.md), worst first. They are exceptions to the [guarantees](../../docs/guarantees.md),
+which name the cases that [no protocol can avoid](../../docs/guarantees.md#what-no-protocol-can-do).
 
 ## A revoked key, token or sender is accepted, or an identity is damaged
 
@@ -61,7 +62,7 @@ These are all the open and partly fixed [bugs](README.md), worst first.
 - [2.7](2.7-restore-fails-waiting-mail.md) The restore of an agent with over 32,768 claims can fail waiting mail if those came from over 32,768 streams, or were out of order in theirs.
 - [14.8](14.8-restore-fails-long-lived-message.md) A restore can fail an untransmitted message of about 7 days that was accepted before any hub contact, if its agent had another such message or a missing or full entry.
 - [2.11](2.11-earlier-recovery-fails-new-mail.md) For 7 days after a sender's recovery, its new messages with `retry` fail if their recipient has recovered with a missing or full entry.
-- [2.11](2.11-earlier-recovery-fails-new-mail.md) A message to an agent that recovered without an entry also fails if its sender pins an earlier key. A recovered requester's new task with `retry` can fail as `restored`.
+- [2.11](2.11-earlier-recovery-fails-new-mail.md) A message to an agent that recovered without an entry also fails if its sender pins an earlier key, or queued it without knowing of that recovery and recovered before transmitting it. A recovered requester's new task with `retry` can fail as `restored`.
 - [33.6](33.6-expired-import-fails-retry.md) For 7 days after a sender's recovery, its `retry` with an expired idempotency key fails as `outcome_unknown` if a recovered recipient has lost that key's delivery record.
 - [2.12](2.12-fast-clock-runs-twice.md) A message accepted under a clock days ahead fails as `restored` if its sender is restored to before the clock's correction.
 - [42.4](42.4-shared-clock-correction-expires-request.md) If the slow clocks of a node and its hub are both corrected at the node's restart, a waiting task fails early by that correction.
