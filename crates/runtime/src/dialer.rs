@@ -2,6 +2,11 @@
 //!
 //! Attempts race, and the first link that opens wins. So a dead transit hub needs no timeout, and a
 //! stalled link stays in use until there is a better one. docs/protocol/tunnels.md gives the rules.
+//!
+//! An unmeasured round trip counts as 333 ms. The delay between transit hubs doubles, less a random part of
+//! up to half, and doubles again if the target refused the transit hub too. Each failure lowers a transit
+//! hub's rank, and ties are broken at random. A sparse link's first attempt prefers the hub's active links,
+//! whose state is recent.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;

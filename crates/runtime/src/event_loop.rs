@@ -3,6 +3,8 @@
 //! Handing the call to another thread would cost two wake-ups. Instead the thread leaves the
 //! runtime, arms a timer, and makes the call itself. Only if the timer expires does a standby thread
 //! wake up, and run the spawned tasks until the call returns.
+//!
+//! The limits for a short call and for that timer grow while wake-ups are slow.
 
 use std::cell::RefCell;
 use std::io;

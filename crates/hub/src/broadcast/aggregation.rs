@@ -4,6 +4,11 @@
 //! 64. So the hubs take turns as the **aggregator**, which publishes what they submit at a fixed rate.
 //! No one trusts it: the submitter keeps its obligation to publish until a bulletin covers the
 //! rotation. journal/aggregation.md compares this with batching along each origin's tree.
+//!
+//! A busy hub dials the next three aggregators ahead of time, and takes the next minute's if the link to
+//! this one is closed or stalled. It submits no rotation that has another version. An aggregator declines
+//! outside its turn, the minute before and the grace period, in a federation of under 16 hubs, while it is
+//! not synchronized, beyond its quota, and if it holds another version.
 
 use std::time::Duration;
 

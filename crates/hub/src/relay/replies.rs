@@ -3,6 +3,9 @@
 //! A hub holds that answer for the transfer's `ack_delay_ms`, and meanwhile sends its receipts for
 //! that peer on the link that the peer dialed. On a link of its own, the receipt would need a second
 //! packet, and the link's failure detection a third.
+//!
+//! A message from memory keeps the `ack_delay_ms` of its arrival towards another hub, and has none towards
+//! a node. Held answers leave early with the next transfer or answer, or once they cover 256 KiB.
 
 use std::time::Duration;
 

@@ -6,6 +6,12 @@
 //! name their watchers to its next process, which dials them. A restart thus costs nothing at the
 //! hubs that have no mail for it. If a registration is lost, a redial or a resend still finds the
 //! new process. journal/hub-starts.md compares this with a broadcast.
+//!
+//! A hub outside the peer's group registers, preferring open links, when an envelope or a query waits after
+//! a failed link, when the link closes while mail may be unfinished, when it forwards to an acting primary,
+//! and when a node probes. Mail may be unfinished for 2 s after an envelope, and for the longest probe
+//! interval after a probe. If the peer has restarted, the receipts that were sent to it over 1 s before the
+//! link closed are deleted.
 
 use std::time::Duration;
 

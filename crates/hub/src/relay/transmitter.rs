@@ -1,4 +1,11 @@
 //! The send windows of the hub's links, and the envelopes that it forwards from memory.
+//!
+//! A bulk lane to a node holds 4 MiB of stored envelopes and 8 MiB from memory, within 8 MiB in all. Any
+//! other lane has 32 MiB, of which stored envelopes take half; so do those from memory on a bulk lane.
+//!
+//! Credit is scarce if the next hop took `MIN_CONGESTED_LATENCY` with a quarter of its bulk window in use,
+//! or if the hub stored the message although the next hop answers. A link is silent after its smoothed
+//! round trip plus four deviations, and at least 1 s plus two of its fastest round trips.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;

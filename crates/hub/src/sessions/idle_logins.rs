@@ -3,6 +3,9 @@
 //! No message waits for them, so they get only the capacity that the group has to spare. For logins, the
 //! queueing delay of its rounds measures that. journal/unnoticed-restore.md and journal/sessions-review.md
 //! have the measurements.
+//!
+//! The queueing delay is the amount by which recent rounds exceeded the fastest. No resumes are granted
+//! while others are queued.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;

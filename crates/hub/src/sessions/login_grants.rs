@@ -3,6 +3,9 @@
 //! Nodes ask before they sign, and the hub serves their invitations in turn, within a window.
 //! However many nodes ask, messages and emergency rotations thus wait behind a bounded amount of
 //! work. journal/rotation-path.md has the measurements.
+//!
+//! Each grant covers up to half of the window. The hub grants nothing while it catches up, or while no
+//! round has completed for 1 s longer than the fastest took.
 
 use std::collections::VecDeque;
 use std::time::Duration;

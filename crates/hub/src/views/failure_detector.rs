@@ -3,6 +3,18 @@
 //! Only time tells a paused process from a starved one. But starvation delays many answers a little
 //! before it delays one a lot, so each peer's timeout follows its recent delays, and this process's own
 //! pauses. A peer with a backlog or a slow disk still answers a probe of its link, and gets more time.
+//!
+//! The probe and suspicion timeouts are 3 times the longest recent delay of heartbeats and of answers that
+//! were outstanding at a stall, and the busy timeout is 9 times that of all answers. Delays count beyond
+//! the link's fastest round trip, and not if either process reports a pause that explains them. A heartbeat
+//! is overdue after a round trip and `HEARTBEAT_INTERVAL`, and at a member with nodes later by whatever the
+//! probe timeout has above its minimum.
+//!
+//! A leader's **load delay** is its longest step in 2 s, plus the age of the backlog of frames that the
+//! step left. It is **saturated** for 5 s after its steps took 40% of half a second. If ten times its load
+//! delay, or `SATURATED_TIMEOUT` while it is saturated, exceeds `MIN_PROBE_TIMEOUT`, it sends that in
+//! `ExtendTimeout`. The probe and suspicion timeouts are then at least that long, for its successor too.
+//! For a new leader they are at least 1 s.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;

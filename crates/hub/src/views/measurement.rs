@@ -1,4 +1,10 @@
 //! Measures what this member would add to a message's wait as the group's primary.
+//!
+//! The link's part is a `Ping` to all members until a majority has answered, less each one's shortest round
+//! trip. A primary also counts the wait for up to 64 KiB of unacknowledged batches, and has the others'
+//! pings padded to that size. The processor's part is the time per second in which the process could not
+//! run, over the last 5 s and without its longest pause, plus what 10 ms of work would wait for a core. A
+//! pause of more than 333 ms counts for 15 times its length, up to a minute.
 
 use std::time::Duration;
 

@@ -2,6 +2,9 @@
 //!
 //! In a **survey**, all members [measure](super::measurement) their delays at once. So a load or a disk that
 //! they share makes none of them slow. Only a primary with a cause starts one, or a home hub before its failback.
+//!
+//! A saturated primary ignores its delays of disk and link. A survey that gets no reports for 1 s uses
+//! those of the previous one.
 
 use std::time::Duration;
 

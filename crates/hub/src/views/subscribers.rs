@@ -1,6 +1,8 @@
 //! The sending end of feeds: a primary's to its followers, and any member's to a proposer.
 //!
 //! Both last only while the member's promise stays the same. So a proposer reads a log that does not change.
+//!
+//! An acknowledgement is overdue after the follower's usual time and four deviations.
 
 use std::collections::VecDeque;
 use std::time::Duration;

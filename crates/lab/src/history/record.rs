@@ -1,4 +1,4 @@
-//! The lines of a history file. docs/history-format.md describes them for other tools.
+//! The lines of a history file. Other tools read them, and docs/history-format.md has the conventions.
 //!
 //! Hubs, nodes and agents are named by their indexes in the scenario's topology.
 

@@ -2,6 +2,10 @@
 //!
 //! A hub that is drained or slow can be a follower for days. The node then repeats such logins on its
 //! standby link to that hub, whose notices reach the primary as they reach any cosigner.
+//!
+//! An overdue notice is enrolled after 5 s. While 128 enrollments are unanswered, an idle agent waits its
+//! turn after an emergency rotation, and that call does not wait for the notice. `NeedEvents` repeats an
+//! enrollment at once, and after `NeedOwnerProof` the next one carries the proof.
 
 use std::time::Duration;
 

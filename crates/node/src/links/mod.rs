@@ -3,6 +3,9 @@
 //! Each group has a **first link**, which its [`Dialer`] keeps open and on which any agent can log in.
 //! Agents are assigned to slots of at most `agents_per_link` agents. Slot 0 has the first link, and the
 //! others get [`extra`] links while that is open. A change of the primary ([`views`]) keeps the slots.
+//!
+//! While a standby link can announce a takeover, the first link's redial delay is the whole outage so far,
+//! within the same bounds.
 
 mod extra;
 mod invitations;

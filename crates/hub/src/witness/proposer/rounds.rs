@@ -2,6 +2,8 @@
 //!
 //! An agent is queued, and a round takes its entry as it is when the round starts. Until the agent
 //! is witnessed or found duplicitous, it is always waiting or in an open round.
+//!
+//! A round starts at once if it is full, or if none is open and the last had one entry.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;

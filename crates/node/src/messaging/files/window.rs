@@ -3,6 +3,9 @@
 //!
 //! The rule is that of FAST TCP. The window moves towards the size at which a part's round trip
 //! exceeds the shortest one by a small target.
+//!
+//! The target is an eighth of the shortest round trip, and the window doubles per round trip until it is
+//! reached. After a timeout of twice the last round trip, it has one part until the next arrives.
 
 use std::time::Duration;
 

@@ -3,6 +3,10 @@
 //! An event that can lose a whole queue rewinds the affected streams at once. A refusal or a
 //! rejection delays its stream for a time that doubles. A timeout only sends probes: its usual cause
 //! is an absent or overloaded recipient, and a payload would add to the load that caused it.
+//!
+//! A timeout probes for the stream's first and last message, and for many more after one was `Missing` or
+//! `Finished`. The first is the smoothed wait for a receipt plus four deviations. Later ones are shortened
+//! by up to half, to a time that other streams share.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;

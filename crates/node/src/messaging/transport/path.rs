@@ -1,4 +1,9 @@
 //! Names the congestion windows of a link.
+//!
+//! A stream's only message starts with a window of 1 MiB, and one with scarce credit, an old copy or a
+//! probe with 256 KiB. `Scarce` counts as a latency of 1 s, and frees its share only after 100 ms. That
+//! applies for a second, and then while the queues that got it make progress. From a quarter of a window
+//! on, `ack_delay_ms` is 0.
 
 use zoweave_protocol::HubId;
 use zoweave_protocol::wire::Lane;

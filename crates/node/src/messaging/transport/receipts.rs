@@ -1,4 +1,8 @@
 //! Receipts that wait for their agent's attach, for the session log, or for capacity in the link's window.
+//!
+//! After losing a link, a node repeats its unacknowledged receipts. If the hub has restarted, it repeats
+//! only those of the last second, since the senders then ask for any others. Receipts that are sealed again
+//! after a rotation advance no state version.
 
 use std::collections::VecDeque;
 use std::time::Duration;

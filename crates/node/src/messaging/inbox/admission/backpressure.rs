@@ -1,4 +1,8 @@
 //! Keeps one sender or hub from taking the space of all others.
+//!
+//! A sender may hold at most as many bytes as the disk has available, a hub twice and all hubs four times
+//! as many. Each share is smaller by an eighth of that space, except for a message that has a consumer and
+//! all its predecessors.
 
 use zoweave_client::types::TaskRole;
 use zoweave_protocol::{HubId, Instant, Name, TaskId};

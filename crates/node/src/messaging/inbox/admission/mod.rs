@@ -3,6 +3,16 @@
 //! There it costs the node's other streams nothing. A queue that has messages but no ready one
 //! never withholds credit: what it needs, such as a lost predecessor, may be anywhere in the mailbox.
 //! The same holds for the answer that an open task awaits, up to the inbox's limits.
+//!
+//! | Answer | Condition | Credit returns when |
+//! |---|---|---|
+//! | `Scarce` | The inboxes hold a quarter of a queue's capacity, and the next message has waited 100 ms. | |
+//! | `Exhausted` | A queue with a consumer and a ready message is full, and its agent has no open task. | It is half full, or has no ready message. |
+//! | `InboxFull` | A new message exceeds an account. | The same; for an empty queue, once it would be accepted |
+//! | `InboxFull` | The disk is full, except for a new copy, a missing first message or an open task's update. | Space was freed. |
+//!
+//! After a grant the node refuses the messages that were in transit, and repeats the grant, until the hub
+//! sends the first or the last refused message again.
 
 mod backpressure;
 

@@ -3,6 +3,11 @@
 //!
 //! A restore fails every claimed message, so the node claims only as many more as the consumer
 //! handles during one confirmation.
+//!
+//! A settlement frees its slot when the node receives it. A task's or a redelivered message is not claimed
+//! ahead. Such claims return to the queue if one gets no slot within a second and two confirmation times.
+//! In a queue with several consumers, claims that lack a poll or a slot return two confirmation times after
+//! their consumer's last call.
 
 use std::time::Duration;
 
