@@ -159,6 +159,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [simulator-bugs](simulator-bugs.md) | What the simulator found |
 | [simulator-invariants](simulator-invariants.md) | Invariants, resource properties, and tests that failed once |
 | [rule-removals](rule-removals.md) | The seeds and the scripted tests that expose each removed rule |
+| [fault-traces](fault-traces.md) | The test of each required interleaving and operating condition, and the fuzz runs |
 | [simulator-exemptions](simulator-exemptions.md) | What the simulator's checker excuses, and how often |
 | [lab-and-audit-exemptions](lab-and-audit-exemptions.md) | What the lab and the audit excuse |
 | [concurrent-ci](concurrent-ci.md) | Running the test stages concurrently |

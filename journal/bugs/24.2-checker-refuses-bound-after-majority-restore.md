@@ -13,7 +13,7 @@ Simulator seed 1000000000064, at `58dcc534`.
 ## Cause
 
 The checker was wrong. It counted only `t` restored cosigners as a group restore. The home hub and `r` cosigners are
-[one too](../../docs/protocol/groups.md#group-restore), since they can have been all signers of a later federation version that they have lost
+[one too](../../docs/protocol/recovery.md#group-restore), since they can have been all signers of a later federation version that they have lost
 (`majority_with_an_old_federation_file_revives_no_key_in_any_start_order`). The check of alerts already had both conditions.
 
 ## Fix

@@ -15,7 +15,7 @@ Neither a hub's restore nor a crash may fail a message.
 
 A restarted backup's log did not suffice for a new view. Its rollback counter followed
 a report by up to a second, so it could not tell a crash from a rollback of its last reports. The view started with an empty log.
-The node found no entry, and recovered with a [`mail_fence`](../../docs/protocol/session-log.md#after-a-recovery).
+The node found no entry, and recovered with a [`mail_fence`](../../docs/protocol/recovery.md#after-a-recovery).
 
 ## Fix
 

@@ -20,7 +20,7 @@ A cold start was released by any login with the stored tip's signing key, and no
 Summaries carry a `disk_state`. If `t` cosigners are restored, the home hub raises the replicated `restore_number`, and an attach needs a
 signature by the next rotation key. The tip's own rotation key would not do: after a change of the secret it derives from the leaked one.
 A node that was restored since the agent's last attach gives no such proof. `agent recover --lost-rotations N` has it sign `N + 1` ordinary
-rotations, which repeat the lost ones byte for byte. [The rules](../../docs/protocol/groups.md#group-restore).
+rotations, which repeat the lost ones byte for byte. [The rules](../../docs/protocol/recovery.md#group-restore).
 
 The simulator's excuses for a shorter tip and for `unknown_recipient` no longer apply to a reported group restore, the first unless a holder
 of the secret was restored too. Two noticed events at one number always need such a holder.
