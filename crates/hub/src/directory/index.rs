@@ -1,4 +1,6 @@
 //! The stored cards, and an inverted index of their words.
+//!
+//! The cards of former tips leave the index when a search meets them.
 
 use std::collections::BTreeSet;
 use std::ops::Bound;

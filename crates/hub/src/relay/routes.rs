@@ -2,11 +2,7 @@
 //!
 //! Headers name the home hub, so a [`Destination::Peer`] is a group, whichever member is its primary.
 //!
-//! Copies from different hubs stay apart, except that one from the sender's hub displaces a former
-//! primary's older one with an equal header. In a mailbox, a message from a member of its sender's group
-//! exchanges positions with another member's older, untransmitted copy, unless the disk is nearly full.
-//! `age.copy_ms` is a stored copy's age. A former primary adds `age.mailbox_ms`, that of the first copy. A
-//! dial that has taken 1 s while envelopes wait counts as a failed link.
+//! A dial that has taken 1 s while envelopes wait counts as a failed link.
 
 use zoweave_protocol::wire::Lane;
 use zoweave_protocol::wire::relay::{CUT_THROUGH_TIMEOUT, QueueTag, StreamId};

@@ -1,4 +1,9 @@
 //! One transfer, from its arrival to the next hop's answer: forwarded from memory, or stored.
+//!
+//! Copies from different hubs stay apart, except that one from the sender's hub displaces a former
+//! primary's older one with an equal header. In a mailbox, a message from a member of its sender's group
+//! exchanges positions with another member's older, untransmitted copy, unless the disk is nearly full.
+//! `age.copy_ms` is a stored copy's age. A former primary adds `age.mailbox_ms`, that of the first copy.
 
 use std::time::Duration;
 

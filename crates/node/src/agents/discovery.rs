@@ -8,6 +8,8 @@
 //! The default hub changes when a move of all agents starts, and a restore can interrupt that move.
 //! So a store from before the change also asks the former default hubs. A journal from before a move
 //! lacks the new hub and its invitation, so the cosigners of such a hub are asked once a log names it.
+//!
+//! For a removed hub, the node also asks every hub that it has moved an agent to.
 
 use std::time::Duration;
 

@@ -3,6 +3,10 @@
 //! The journal states what is revoked, and never which rotation to make. Its entries therefore
 //! hold for any backup and for agents that are discovered later, and a log that has passed them
 //! needs nothing.
+//!
+//! For a recorded move that the stored log lacks, the node asks the old group's cosigners for the later
+//! events. If it cannot join the old hub, it logs in at the new one, or at the hub that listed a later
+//! registration. It repeats a recorded retirement whose hub was removed.
 
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::{AgentId, OwnerTag, Timestamp};

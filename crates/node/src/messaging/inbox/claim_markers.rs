@@ -2,6 +2,13 @@
 //!
 //! By itself, an imported claim means that a handler may have run, after all earlier messages of its
 //! stream were claimed. A marker has the claim's expiry and position, so whatever covers a dropped one covers both.
+//!
+//! | Fact | After a recovery |
+//! |---|---|
+//! | A message failed as unprocessed. | It fails again, and becomes no dead letter. |
+//! | An unclaimed message or a task's update failed, or one was claimed ahead of an earlier one. | Its successors wait for the sender. |
+//! | Any other claimed message failed. | It does not count as released, and its successors do not wait. |
+//! | A claim was released, or followed a release. | A message that the backup has as released is processed, unless it was claimed again. |
 
 use serde::Serialize;
 use zoweave_protocol::collections::HashMap;

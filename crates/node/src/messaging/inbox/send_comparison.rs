@@ -1,4 +1,14 @@
 //! Decides how an arriving copy relates to the recorded message with the same id.
+//!
+//! A message that expired unprocessed excludes no later send, and a conflicting send under a later key
+//! replaces one that was never claimed. A finished record that refuses a send with no earlier expiry takes
+//! that send's expiry and predecessor, so its successors do not wait. A send with `may_repeat_lost_send`
+//! and no record gets `sender_restored` if a record of the same pair from before the sender's recovery was
+//! live at its acceptance, and is now deleted.
+//!
+//! Sends of 0.1 and 0.2 have no identity. Between two of them, a copy is new if the record has expired and
+//! the copy has not. A recovered sender derives one, without a digest, for a retry that 0.2 accepted. A
+//! retry duplicates a record without an identity only if the stored body is equal.
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::send_identity::SendIdentity;

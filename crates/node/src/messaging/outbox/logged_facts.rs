@@ -2,6 +2,13 @@
 //!
 //! A backup can hold a failed message as pending, and can lack a task whose call is then retried.
 //! Each such fact is reported in the form of a claim, so a recovery imports it.
+//!
+//! | Fact | After a recovery |
+//! |---|---|
+//! | A message was canceled, or failed for an unusable recipient, a damaged payload or a revoked token. | A backup's copy gets the same failure. If the entry may lack the fact, an untransmitted message from before a restore or crash fails as `sender_restored`. |
+//! | A task request with an idempotency key was transmitted. | A `retry` of that key fails as `restored`. Beyond the quota, any task with `retry` does, until the latest expiry, rounded up to an hour. |
+//! | Hubs accepted an expiry that could not be verified at the creation. | The message is sent. |
+//! | Such an expiry was lowered, or such a message failed. One marker stands for all, until 7 days after the hubs' last known time at their creation. | Each unverified one fails as `restored`, unless the entry has no such marker and cannot have dropped one. |
 
 use serde::Serialize;
 use zoweave_protocol::collections::{HashMap, HashSet};

@@ -7,6 +7,9 @@
 //! can reappear later in a stream, when an idempotency key is repeated. So a row stands for a
 //! predecessor only if it has not expired, and has had a copy under the sender's current key.
 //! A missing predecessor is skipped once it has expired, or if a restore has erased its claim.
+//!
+//! If a restored sender appends a recorded message again, that copy's successors also wait for its
+//! predecessor.
 
 use zoweave_protocol::content::Disposition;
 use zoweave_protocol::expiry_chain::ExpiryChain;

@@ -3,6 +3,10 @@
 //! A stream holds the messages of many tasks. An update therefore leaves the stream for its owner,
 //! both when it would block other consumers, and when it waits behind requests that no consumer can
 //! take until a running task gets that update.
+//!
+//! An update would block others if its owner holds the request's claim, and is not polling when another
+//! consumer reaches it. Only tasks' messages then pass it. If the owner dies, a cancellation fails as
+//! `task_ended`.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
