@@ -10,6 +10,7 @@ use zoweave_client::types::{EventData, MessageKey, Outcome};
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::content::{BodyHash, MessageBody};
 use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::send_identity::SendIdentity;
 use zoweave_protocol::send_records::{RecordPage, SealedPage, SendRecord};
 use zoweave_protocol::{AgentId, Failure, FailureReason, Instant, Name, RotationReason, Timestamp};
 use zoweave_runtime::scheduling::{Cost, Job};
@@ -232,12 +233,14 @@ impl Outbox {
             reserve_page_number(services.store_mut(), sealed.number);
         }
         for record in &page.records {
-            if record.send.compute_expiry() <= services.steady_time()
-                || !self.try_release_id(services, agent, record)
-            {
+            if record.send.compute_expiry() <= services.steady_time() {
                 continue;
             }
-            if may_endorse {
+            if !self.try_release_id(services, agent, record) {
+                if may_endorse {
+                    self.reorder_repetition(services.store_mut(), agent, record);
+                }
+            } else if may_endorse {
                 self.adopt_record(services, (agent, sequence_number), &page, record);
             } else if let Some(name) = services.get_agent_name(agent) {
                 let key = MessageKey { agent: name, id: record.id, send_id: Some(record.send.id) };
@@ -271,6 +274,23 @@ impl Outbox {
                 true
             }
             Some(_) => false,
+        }
+    }
+
+    /// Gives the timestamp of `record` to a message that has repeated its call during the recovery. The
+    /// lost messages that followed it would otherwise precede it.
+    fn reorder_repetition(&mut self, store: &mut Store, agent: AgentId, record: &SendRecord) {
+        let key = (agent, record.id);
+        if let Some(message) = store.get(&PENDING, &key)
+            && message.recipient_sequence_number.is_none()
+            && let Some(send) = message.send
+            && (send.id != record.send.id && send.digest == record.send.digest)
+            && let Some(stream) = self.streams.get_mut(&message.build_stream_key(agent))
+        {
+            stream.remove(store, key, &message);
+            let send = Some(SendIdentity { order: record.send.order, ..send });
+            let message = stream.insert(store, key, PendingMessage { send, ..message });
+            self.last_timestamp = self.last_timestamp.max(message.get_timestamp());
         }
     }
 

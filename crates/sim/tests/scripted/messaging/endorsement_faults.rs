@@ -156,3 +156,32 @@ fn delegate_endorses_a_backlog_for_a_restarted_recipient() {
 
     assert_eq!(list_handled_payloads(&simulation, 1).len(), messages.len());
 }
+
+/// The application repeats its calls in order, and the node recovers between two of them.
+#[test]
+fn calls_that_are_repeated_during_a_recovery_keep_their_order() {
+    for (holder, early_count) in HOLDERS.into_iter().flat_map(|holder| [(holder, 1), (holder, 3)]) {
+        let (mut simulation, alice, bob) = start_holding(holder);
+        let backup = simulation.take_backup(ALICE_NODE);
+        let messages = send_numbered(&mut simulation, &alice, &bob, 4);
+        simulation.run_for(WAIT_TIME);
+        simulation.filter_frames(FrameAction::Hold, |sender, _, frame| {
+            sender == ALICE_NODE && matches!(frame, Frame::Session(_))
+        });
+        simulation.restore_host(ALICE_NODE, &backup);
+
+        messages[..early_count].iter().for_each(|message| simulation.repeat_request(*message));
+        simulation.send_message(&alice, &bob, "later");
+        simulation.run_for(SETTLE_TIME);
+        simulation.clear_frame_filter();
+        simulation.run_for(REPORT_TIME);
+        messages[early_count..].iter().for_each(|message| simulation.repeat_request(*message));
+        resume_consumer(&mut simulation);
+
+        let payloads = list_handled_payloads(&simulation, 1);
+        assert_eq!(payloads, ["0", "1", "2", "3", "later"], "{holder:?}, {early_count}");
+        messages.iter().for_each(|message| simulation.assert_delivered(*message));
+        assert_eq!(list_dead_letters(&mut simulation, 1), []);
+        simulation.check_promises().unwrap();
+    }
+}
