@@ -113,6 +113,14 @@ struct Lookup {
     export_result: Option<LookupResult>,
 }
 
+impl Lookup {
+    /// Returns whether no hub is undecided. A hub answers once for each cosigner whose log has named it.
+    fn record_unknown_answer(&mut self) -> bool {
+        self.undecided_hub_count = self.undecided_hub_count.saturating_sub(1);
+        self.undecided_hub_count == 0
+    }
+}
+
 /// One hub's log, read page by page.
 #[derive(Clone, Copy)]
 struct Exchange {
@@ -439,8 +447,7 @@ impl Pins {
                     || context.io.now.wall <= notice.issued_at() + renewal_age
             }
             (_, LookupResult::Status(AnswerStatus::Unknown)) => {
-                lookup.undecided_hub_count -= 1;
-                !is_pinned && lookup.undecided_hub_count == 0
+                lookup.record_unknown_answer() && !is_pinned
             }
             _ => is_retired,
         };
@@ -465,11 +472,10 @@ impl Pins {
         mut result: LookupResult,
     ) {
         let lookup = &mut self.resolver.lookups[&key];
-        if matches!(result, LookupResult::Status(AnswerStatus::Unknown)) {
-            lookup.undecided_hub_count -= 1;
-            if lookup.undecided_hub_count > 0 {
-                result = LookupResult::Status(AnswerStatus::Unreachable);
-            }
+        if matches!(result, LookupResult::Status(AnswerStatus::Unknown))
+            && !lookup.record_unknown_answer()
+        {
+            result = LookupResult::Status(AnswerStatus::Unreachable);
         }
         if !lookup.tags.is_empty() && !matches!(result, LookupResult::Noticed(_)) {
             return;

@@ -1,8 +1,11 @@
 //! Nodes that leave a lost or replaced home hub by themselves. `alice` is on node 0, whose fallback is hub 3.
 
+use std::collections::BTreeMap;
+
 use zoweave_protocol::federation::FederationChange;
 use zoweave_protocol::settings::SettingOverrides;
-use zoweave_protocol::wire::RegisterFrame;
+use zoweave_protocol::wire::lookup::{AnswerStatus, QueryMode};
+use zoweave_protocol::wire::{LookupFrame, RegisterFrame};
 use zoweave_protocol::{HubDescriptor, Settings};
 use zoweave_sim::MessageRequest;
 
@@ -228,6 +231,42 @@ fn old_address_works_after_the_group_has_lost_its_primary() {
         simulation.run_for(3 * SECOND);
     }
     assert_first_contact_works(&mut simulation, &alice);
+}
+
+/// Each cosigner of the old group then names the new hub, which is so asked several times.
+#[test]
+fn new_hub_that_denies_an_agent_only_delays_a_first_contact_by_its_old_address() {
+    let (mut simulation, alice, _) = start_with_fallback();
+    simulation.stop_host(HUB, StopKind::PowerLoss);
+    simulation.run_for(MOVE_DEADLINE);
+    let carol = simulation.create_agent(2, "carol");
+    let (old_home, mut false_statuses) = (simulation.hub_id(0), BTreeMap::new());
+    simulation.set_frame_filter(move |sender, receiver, frame| {
+        match (sender, receiver, frame) {
+            (Host::Node(2), _, Frame::Lookup(LookupFrame::Query(queries))) => false_statuses
+                .extend(queries.iter().filter_map(|query| match query.mode {
+                    QueryMode::Log { .. } => None,
+                    _ if query.home == old_home => Some((query.tag, AnswerStatus::Unreachable)),
+                    _ => Some((query.tag, AnswerStatus::Unknown)),
+                })),
+            (_, Host::Node(2), Frame::Lookup(LookupFrame::Answer(answers))) => {
+                for answer in answers {
+                    if let Some(status) = false_statuses.remove(&answer.tag) {
+                        (answer.events, answer.status) = (Vec::new(), status);
+                    }
+                }
+            }
+            _ => {}
+        }
+        FrameAction::Deliver
+    });
+    let message = simulation.send_message(&carol, &alice, "hello");
+    simulation.run_for(20 * SECOND);
+    simulation.resolve_agent(2, &alice);
+    assert_eq!(simulation.get_result(message), None);
+
+    simulation.clear_frame_filter();
+    simulation.assert_delivered(message);
 }
 
 #[test]
