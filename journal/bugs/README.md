@@ -427,3 +427,5 @@ components. `scripts/check_bug_index.py --write` generates this page. The
 - [88.2](88.2-copy-wins-after-lost-link.md) An emergency rotation after a lost link leaves the agent to a copy
 - [88.3](88.3-held-lookups-starve-first-contact.md) Held lookups starve a first contact with another agent
 - [88.4](88.4-emergency-rotation-returns-unwitnessed.md) An emergency rotation returns unwitnessed although its notice is on the way
+- [93.1](93.1-repeated-call-follows-lost-mail.md) A call that is repeated during a recovery follows later mail
+- [93.2](93.2-unknown-answers-abort-node.md) A hub's answers to a lookup abort the node
