@@ -14,7 +14,7 @@ import pytest
 
 import zoweave
 from a2a_deployment import Deployment, build_message
-from federation import REPOSITORY, TIMEOUT, Node, run_zoweave, wait_until
+from federation import EXECUTABLE, REPOSITORY, TIMEOUT, Node, run_zoweave, wait_until
 from test_mcp import run_model
 
 pytestmark = pytest.mark.anyio
@@ -52,6 +52,11 @@ def get_id(address: str) -> str:
 def post_with_token(node: Node, token: str, path: str, body: object) -> httpx.Response:
     headers = {"Authorization": f"Bearer {token}"}
     return httpx.post(node.url + path, json=body, headers=headers, timeout=TIMEOUT, trust_env=False)
+
+
+def create_agent_token(node: Node, agent: str, name: str, *options: str) -> str:
+    options = (f"--create={name}", f"--agent={agent}", *options)
+    return run_zoweave("node", "token", node.directory, *options).strip()
 
 
 def list_agent_names(node: Node) -> list[str]:
@@ -109,8 +114,7 @@ async def test_sub_agents_leave_nothing_in_the_client_or_in_lists(alice_node: No
 def test_token_of_a_sub_agent_covers_only_it_and_its_descendants(alice_node: Node) -> None:
     address = alice_node.create_agent("parent")
     alice_node.create_agent("other")
-    token_command = ("node", "token", alice_node.directory)
-    parent_token = run_zoweave(*token_command, "--create=parent", "--agent=parent").strip()
+    parent_token = create_agent_token(alice_node, "parent", "parent", "--max-sub-agents=4")
 
     def create_sub_agents(token: str, parent: str, **request: int) -> httpx.Response:
         return post_with_token(alice_node, token, f"/v1/agents/{parent}/sub-agents", request)
@@ -138,8 +142,59 @@ def test_token_of_a_sub_agent_covers_only_it_and_its_descendants(alice_node: Nod
 
     [expiring] = create_sub_agents(parent_token, "parent", ttl_ms=2000).json()["items"]
     wait_until(lambda: send_message(expiring["token"], "other") == 401)
-    run_zoweave(*token_command, "--revoke=parent")
+    run_zoweave("node", "token", alice_node.directory, "--revoke=parent")
     wait_until(lambda: send_message(grandchild["token"], grandchild["name"]) == 401)
+
+
+def test_agent_token_creates_no_sub_agent_by_default(alice_node: Node) -> None:
+    alice_node.create_agent("parent")
+    token = create_agent_token(alice_node, "parent", "parent")
+    child = alice_node.run_command("agent", "spawn", "parent")
+
+    for client_token, parent in [(token, "parent"), (child["token"], child["name"])]:
+        with zoweave.Client(url=alice_node.url, token=client_token) as client:
+            with pytest.raises(zoweave.ApiError, match="--max-sub-agents") as error:
+                client.create_sub_agents(parent)
+            assert error.value.code == "forbidden"
+    environment = alice_node.environment | {"ZOWEAVE_TOKEN": token}
+    for arguments in [("agent", "spawn", "parent"), ("mcp", "parent", "--sub-agent-ttl=10m")]:
+        result = subprocess.run(
+            [EXECUTABLE, *arguments],
+            env=environment,
+            input="",
+            capture_output=True,
+            text=True,
+            timeout=TIMEOUT,
+            check=False,
+        )
+        assert result.returncode != 0
+        assert "--max-sub-agents" in result.stderr
+    assert set(list_agent_names(alice_node)) == {"parent", child["name"]}
+
+
+def test_max_sub_agents_counts_descendants_and_retired_ones(alice_node: Node) -> None:
+    alice_node.create_agent("parent")
+    token = create_agent_token(alice_node, "parent", "first", "--max-sub-agents=3")
+
+    def create_sub_agents(token: str, parent: str, count: int) -> httpx.Response:
+        path = f"/v1/agents/{parent}/sub-agents"
+        return post_with_token(alice_node, token, path, {"count": count})
+
+    assert create_sub_agents(token, "parent", 4).status_code == 403
+    child, sibling = create_sub_agents(token, "parent", 2).json()["items"]
+    assert create_sub_agents(child["token"], child["name"], 2).status_code == 403
+    assert create_sub_agents(child["token"], child["name"], 1).status_code == 200
+    alice_node.call_api("DELETE", f"/v1/sub-agents/{sibling['name']}")
+    wait_until(lambda: sibling["name"] not in list_agent_names(alice_node))
+    alice_node.kill()
+    alice_node.start()
+
+    # A starting node refuses named tokens until it has reached its hubs.
+    wait_until(lambda: create_sub_agents(token, "parent", 1).status_code != 503)
+    assert "has created 3 of at most 3" in create_sub_agents(token, "parent", 1).text
+    assert create_sub_agents(child["token"], child["name"], 1).status_code == 403
+    second_token = create_agent_token(alice_node, "parent", "second", "--max-sub-agents=1")
+    assert create_sub_agents(second_token, "parent", 1).status_code == 200
 
 
 def test_command_line_allows_an_organization(
@@ -158,7 +213,7 @@ def test_command_line_allows_an_organization(
 
 
 async def test_model_acts_as_a_sub_agent_and_sees_delegators(alice_node: Node) -> None:
-    async with run_model(alice_node, "--sub-agent-ttl=10m") as model:
+    async with run_model(alice_node, "--sub-agent-ttl=10m", max_sub_agents=1) as model:
         identity = await model.call_tool("get_own_identity")
         assert identity["delegators"] == [get_id(model.address)]
         await model.call_tool("send_message", to=identity["address"], text="text")
@@ -186,8 +241,7 @@ def test_a2a_gateway_passes_only_verified_delegators(alice_node: Node, bob_node:
 
 def test_sub_agent_accepts_only_the_senders_of_its_parent(alice_node: Node, bob_node: Node) -> None:
     alice_node.create_agent("parent")
-    token_options = ("--create=parent", "--agent=parent")
-    token = run_zoweave("node", "token", alice_node.directory, *token_options).strip()
+    token = create_agent_token(alice_node, "parent", "parent", "--max-sub-agents=1")
     with zoweave.Client(url=bob_node.url, token=bob_node.token) as client:
         supplier, stranger = client.open_agent("supplier"), client.open_agent("stranger")
         for sender, access in [(None, "block"), (supplier.address, "allow")]:

@@ -46,11 +46,12 @@ class Model:
 
 
 @asynccontextmanager
-async def run_model(node: Node, *options: str) -> AsyncIterator[Model]:
+async def run_model(node: Node, *options: str, max_sub_agents: int = 0) -> AsyncIterator[Model]:
     """Runs the server with a token that covers only its agent."""
     address = node.create_agent("alice")
     token_option = f"--create=mcp-{time.monotonic_ns()}"
-    token = run_zoweave("node", "token", node.directory, token_option, "--agent=alice")
+    scope_options = ("--agent=alice", f"--max-sub-agents={max_sub_agents}")
+    token = run_zoweave("node", "token", node.directory, token_option, *scope_options)
     environment = {"ZOWEAVE_URL": node.url, "ZOWEAVE_TOKEN": token}
     arguments = ["mcp", "alice", *options]
     server = StdioServerParameters(command=str(EXECUTABLE), args=arguments, env=environment)

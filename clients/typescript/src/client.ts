@@ -62,7 +62,10 @@ export class Client {
     return agent;
   }
 
-  /** Creates agents that act for the agent named `parent`, and retire after `ttlMs`, by default an hour. */
+  /**
+   * Creates agents that act for the agent named `parent`, and retire after `ttlMs`, by default an hour.
+   * An agent's token needs `zoweave node token --max-sub-agents` for that.
+   */
   async createSubAgents(
     parent: string,
     { count, ttlMs }: { count?: number; ttlMs?: number } = {},

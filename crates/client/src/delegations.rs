@@ -31,6 +31,7 @@ impl Client {
 
     /// Creates agents that act for `parent` until they expire, and waits up to `wait` until they are attached.
     /// The parent's token covers them, so `Agent::new(client, sub_agent.agent)` acts as one.
+    /// An agent's token needs `zoweave node token --max-sub-agents`, or the call fails as `forbidden`.
     pub async fn create_sub_agents(
         &self,
         parent: &Name,

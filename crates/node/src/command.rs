@@ -164,7 +164,13 @@ pub enum IdentityCommand {
     /// [`Reply::Agents`] with one item, once the group stores the revoking event or after `wait`.
     RevokeDelegation { agent: Name, delegate: Address, wait: Duration },
     /// [`Reply::Agents`], once all are attached or after `wait`. `parent` delegates to each until `expires_at`.
-    CreateSubAgents { parent: Name, names: Vec<Name>, expires_at: Timestamp, wait: Duration },
+    CreateSubAgents {
+        parent: Name,
+        names: Vec<Name>,
+        expires_at: Timestamp,
+        quota: Option<SubAgentQuota>,
+        wait: Duration,
+    },
     /// [`Reply::Delegation`].
     GetChain { agent: Name },
     /// [`Reply::Delegation`].
@@ -356,4 +362,11 @@ pub enum ReplicaCommand {
     Reload,
     /// Takes the next term without comparing commits. Answered once this replica is active.
     Promote,
+}
+
+/// How many sub-agents the stored token with `token_digest` may create in total.
+#[derive(Debug, Clone, Copy)]
+pub struct SubAgentQuota {
+    pub token_digest: Digest,
+    pub max_count: u32,
 }

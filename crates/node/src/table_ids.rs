@@ -20,6 +20,7 @@ zoweave_runtime::define_table_ids! {
     DELEGATION_CHAINS = 56,
     DELEGATION_ISSUERS = 57,
     SUB_AGENTS = 58,
+    SUB_AGENT_COUNTS = 47,
     PIN_EXPIRIES = 59,
     OWN_CARDS = 60,
     ACCESS_ENTRIES = 62,

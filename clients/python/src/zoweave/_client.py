@@ -57,7 +57,10 @@ class AsyncClient:
     async def create_sub_agents(
         self, parent: str, count: int = 1, *, ttl: float = 3600
     ) -> list[AsyncSubAgent]:
-        """Creates agents that act for the agent named parent, and retire after ttl seconds."""
+        """Creates agents that act for the agent named parent, and retire after ttl seconds.
+
+        An agent's token needs `zoweave node token --max-sub-agents` for that.
+        """
         request = {"count": count, "ttl_ms": to_milliseconds(ttl)}
         path = f"{_format_agent_path(parent)}/sub-agents"
         sub_agents = [

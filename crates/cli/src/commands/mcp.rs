@@ -24,7 +24,8 @@ pub struct McpCommand {
     /// Add the tools send_file and save_file, which read and write only below this directory
     #[arg(long, value_name = "DIRECTORY")]
     file_directory: Option<PathBuf>,
-    /// Act as a new sub-agent of the agent, which retires after this time or when the server stops
+    /// Act as a new sub-agent of the agent, which retires after this time or when the server stops.
+    /// An agent's token needs `node token --max-sub-agents` for that
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     sub_agent_ttl: Option<Duration>,
 }

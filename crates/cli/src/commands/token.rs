@@ -22,6 +22,9 @@ pub struct TokenArguments {
     /// Limit the new token to one agent. It then cannot create agents, rotate keys or change aliases
     #[arg(long, requires = "create", conflicts_with_all = ["revoke", "list", "reset"])]
     agent: Option<Name>,
+    /// Let the agent's token, with its sub-agents' tokens, create this many sub-agents in total [default: 0]
+    #[arg(long, value_name = "COUNT", requires = "agent", conflicts_with_all = ["revoke", "list", "reset"])]
+    max_sub_agents: Option<u32>,
     /// Revoke a named token
     #[arg(long, value_name = "NAME", group = "action")]
     revoke: Option<Name>,
@@ -43,9 +46,13 @@ impl TokenArguments {
         if self.list {
             let infos = tokens.list_tokens()?;
             let rows = infos.iter().map(|info| {
-                [format_optional(info.name.as_ref()), info.agent.as_deref().unwrap_or("*").into()]
+                let (agent, max_sub_agents) = match &info.agent {
+                    Some(agent) => (agent.to_string(), info.max_sub_agents.to_string()),
+                    None => ("*".into(), "*".into()),
+                };
+                [format_optional(info.name.as_ref()), agent, max_sub_agents]
             });
-            return output.print(&infos, format_rows(["NAME", "AGENT"], rows));
+            return output.print(&infos, format_rows(["NAME", "AGENT", "MAX_SUB_AGENTS"], rows));
         }
         let is_change = self.revoke.is_some() || self.create.is_some() || self.reset;
         let term = if is_change { require_active_replica(&directory).await? } else { None };
@@ -58,7 +65,9 @@ impl TokenArguments {
             return output.print(&result, format_args!("Revoked {name}."));
         }
         let token = match self.create {
-            Some(name) => tokens.create_token(name, self.agent)?,
+            Some(name) => {
+                tokens.create_token(name, self.agent, self.max_sub_agents.unwrap_or(0))?
+            }
             None if self.reset => tokens.reset_default_token()?,
             None => tokens.read_default_token()?,
         };

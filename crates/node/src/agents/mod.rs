@@ -126,9 +126,9 @@ impl AgentCommands {
                     services.reply(request, error);
                 }
             }
-            IdentityCommand::CreateSubAgents { parent, names, expires_at, wait } => {
+            IdentityCommand::CreateSubAgents { parent, names, expires_at, quota, wait } => {
                 let creation =
-                    SubAgentCreation { parent, names, expires_at, wait, created_count: 0 };
+                    SubAgentCreation { parent, names, expires_at, quota, wait, created_count: 0 };
                 self.request_sub_agents(services, request, creation);
             }
             IdentityCommand::GetChain { agent } => {

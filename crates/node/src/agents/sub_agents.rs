@@ -4,19 +4,23 @@ use std::time::Duration;
 
 use zoweave_client::types::{ApiError, ErrorCode};
 use zoweave_protocol::delegation::DelegationChain;
-use zoweave_protocol::{Name, Timestamp, parallel};
-use zoweave_runtime::RequestId;
+use zoweave_protocol::{Digest, Name, Timestamp, parallel};
 use zoweave_runtime::scheduling::{Cost, Job, Waiters};
+use zoweave_runtime::{RequestId, Store, Table};
 
 use super::requests::Condition;
 use super::{AgentCommands, Services};
+use crate::command::SubAgentQuota;
 use crate::identity::keys::{Lifetime, NewAgent, SubAgentLog};
+use crate::table_ids;
 
 /// Includes the retired ones that await their removal. Each takes about 3 KiB of memory.
 const MAX_SUB_AGENT_COUNT: usize = 200_000;
 /// How long a request waits at least for its parent's attach, however short its own wait is.
 const MIN_CREATION_TIMEOUT: Duration = Duration::from_secs(10);
 const CREATION: Job = Job("sub-agent creation");
+/// How many sub-agents each token with a quota has created. Hubs keep their logs, so it never falls.
+const CREATED_COUNTS: Table<Digest, usize> = Table::new(table_ids::SUB_AGENT_COUNTS);
 
 pub(super) type SubAgentCreations = Waiters<(), SubAgentCreation>;
 
@@ -24,6 +28,7 @@ pub(super) struct SubAgentCreation {
     pub parent: Name,
     pub names: Vec<Name>,
     pub expires_at: Timestamp,
+    pub quota: Option<SubAgentQuota>,
     pub wait: Duration,
     pub created_count: usize,
 }
@@ -74,6 +79,9 @@ impl AgentCommands {
 impl SubAgentCreation {
     fn create_batch(&mut self, services: &mut Services) -> Result<(), ApiError> {
         let remaining_names = &self.names[self.created_count..];
+        if let Some(quota) = self.quota {
+            quota.check_creation(&services.context.io.store, remaining_names.len())?;
+        }
         if services.context.io.store.is_disk_full() {
             return Err(ApiError::new(ErrorCode::Backpressure, "the node's disk is full"));
         }
@@ -90,6 +98,9 @@ impl SubAgentCreation {
             .inspect(|_| self.created_count += 1)
             .filter(|name| identity.find_agent(name).is_none())
             .collect();
+        if let Some(quota) = self.quota {
+            quota.record_creation(&mut context.io.store, names.len());
+        }
         let signed = parallel::map(&names, |name| {
             let log = SubAgentLog::sign(&secret, name, issuer.state.home_hub);
             let chain = issuer.sign_chain(log.inception.agent(), expires_at)?;
@@ -108,5 +119,32 @@ impl SubAgentCreation {
             );
         }
         Ok(())
+    }
+}
+
+impl SubAgentQuota {
+    fn check_creation(self, store: &Store, count: usize) -> Result<(), ApiError> {
+        let (created_count, max_count) = (self.read_created_count(store), self.max_count as usize);
+        if created_count + count <= max_count {
+            return Ok(());
+        }
+        let problem = match max_count {
+            0 => "the token may not create sub-agents".to_owned(),
+            _ => format!(
+                "the token has created {created_count} of at most {max_count} sub-agents, so it cannot create {count} more"
+            ),
+        };
+        let remedy = "zoweave node token DIR --create NAME --agent AGENT --max-sub-agents COUNT";
+        let message =
+            format!("{problem}; the node's operator creates one that can with `{remedy}`");
+        Err(ApiError::new(ErrorCode::Forbidden, message))
+    }
+
+    fn record_creation(self, store: &mut Store, count: usize) {
+        store.put(&CREATED_COUNTS, &self.token_digest, &(self.read_created_count(store) + count));
+    }
+
+    fn read_created_count(self, store: &Store) -> usize {
+        store.get(&CREATED_COUNTS, &self.token_digest).unwrap_or(0)
     }
 }

@@ -17,7 +17,7 @@ use super::extract::check_range;
 use super::response::{HttpError, Json, JsonResult};
 use super::sub_agent_tokens::is_descendant;
 use super::tokens::{BearerToken, TokenInfo};
-use crate::command::InboxCommand;
+use crate::command::{InboxCommand, SubAgentQuota};
 use crate::{Command, Reply};
 
 /// A reply that took longer is released only if the token is still valid, so that a revocation
@@ -189,6 +189,10 @@ impl Caller {
     pub(super) fn require_agent(&self, agent: &Name) -> Result<(), ApiError> {
         let is_covered = |scope: &Name| scope == agent || is_descendant(agent, scope);
         if self.scope.as_ref().is_some_and(is_covered) { Ok(()) } else { self.require_node_scope() }
+    }
+
+    pub(super) fn read_sub_agent_quota(&self) -> Result<Option<SubAgentQuota>, ApiError> {
+        Ok(self.token.get_sub_agent_quota(&self.state.authenticate_token(&self.token)?))
     }
 
     /// Returns a function that creates a sub-agent's token, which is revoked together with the caller's.

@@ -20,7 +20,7 @@ use zoweave_runtime::files;
 use super::sub_agent_tokens::{SubAgentToken, read_wall_time};
 use crate::Command;
 use crate::access_journal::{AccessChange, AccessEntry, append_entries};
-use crate::command::TokenCommand;
+use crate::command::{SubAgentQuota, TokenCommand};
 
 pub(crate) const DEFAULT_TOKEN_FILE: &str = "api.token";
 pub(crate) const NAMED_TOKEN_DIRECTORY: &str = "tokens";
@@ -42,6 +42,9 @@ pub struct TokenInfo {
     pub name: Option<Name>,
     /// The only agent that the token covers. `None` covers the whole node.
     pub agent: Option<Name>,
+    /// How many sub-agents an agent's token and those that derive from it may create in total.
+    #[serde(default)]
+    pub max_sub_agents: u32,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -100,6 +103,13 @@ impl BearerToken {
             .format_text(self.name.as_ref())
     }
 
+    /// `info` is the result of this token's verification. A token for the whole node has no quota, since it
+    /// can create any agent.
+    pub(super) fn get_sub_agent_quota(&self, info: &TokenInfo) -> Option<SubAgentQuota> {
+        let (token_digest, max_count) = (self.compute_stored_digest(), info.max_sub_agents);
+        info.agent.is_some().then_some(SubAgentQuota { token_digest, max_count })
+    }
+
     fn compute_stored_digest(&self) -> Digest {
         (self.issuer_digest.get().copied())
             .unwrap_or_else(|| Digest::hash_bytes(self.text.as_bytes()))
@@ -141,7 +151,7 @@ impl Tokens {
                 // A reset has revoked the old token, and has yet to rename the new one.
                 Err(error) if error.kind() == io::ErrorKind::NotFound => None,
                 text => Some(TokenFile {
-                    info: TokenInfo { name: None, agent: None },
+                    info: TokenInfo { name: None, agent: None, max_sub_agents: 0 },
                     digest: Digest::hash_bytes(text?.as_bytes()),
                     version: None,
                 }),
@@ -194,14 +204,19 @@ impl Tokens {
     }
 
     /// Returns the new token, which cannot be read again.
-    pub fn create_token(&self, name: Name, agent: Option<Name>) -> Result<String, TokenError> {
+    pub fn create_token(
+        &self,
+        name: Name,
+        agent: Option<Name>,
+        max_sub_agents: u32,
+    ) -> Result<String, TokenError> {
         let path = self.get_token_path(&name);
         if read_token_file(&path)?.is_some() {
             return Err(TokenError::AlreadyExists(name));
         }
         let token = format!("{name}:{}", generate_secret());
         let file = TokenFile {
-            info: TokenInfo { name: Some(name), agent },
+            info: TokenInfo { name: Some(name), agent, max_sub_agents },
             digest: Digest::hash_bytes(token.as_bytes()),
             version: Some(TOKEN_FILE_VERSION),
         };
@@ -330,6 +345,13 @@ mod tests {
     use super::*;
 
     #[test]
+    fn token_file_of_release_0_3_allows_no_sub_agents() {
+        let digest = serde_json::to_string(&Digest::MIN).unwrap();
+        let text = format!(r#"{{"name":"ci","agent":"alice","digest":{digest},"version":1}}"#);
+        assert_eq!(serde_json::from_str::<TokenFile>(&text).unwrap().info.max_sub_agents, 0);
+    }
+
+    #[test]
     fn every_change_of_its_file_revokes_a_token_with_a_cached_verification() {
         type Revocation = fn(&Tokens, &Path);
         let revocations: [(bool, Revocation); 5] = [
@@ -346,7 +368,7 @@ mod tests {
             let directory = tempfile::tempdir().unwrap();
             let tokens = Tokens::open(directory.path());
             let text = match is_named {
-                true => tokens.create_token("ci".parse().unwrap(), None),
+                true => tokens.create_token("ci".parse().unwrap(), None, 0),
                 false => tokens.reset_default_token(),
             };
             let token = tokens.parse_token(&text.unwrap());

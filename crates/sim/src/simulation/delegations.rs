@@ -81,6 +81,7 @@ impl Simulation {
             parent: parent.name.clone(),
             names,
             expires_at,
+            quota: None,
             wait: ROUND_WAIT,
         };
         self.submit_command(parent.node, command)

@@ -19,6 +19,8 @@ pub(super) fn build_routes() -> Routes {
 }
 
 /// Creates sub-agents, each with a delegation from this agent and a token, and waits until they are attached.
+///
+/// An agent's token must have been created with `--max-sub-agents`.
 #[utoipa::path(post, path = "/v1/agents/{name}/sub-agents",
     params(("name" = Name, Path), Wait, SecretHeader), request_body = SubAgentsRequest,
     responses((status = OK, body = Batch<SubAgent>)))]
@@ -41,9 +43,16 @@ async fn create_sub_agents(
     let requested_expiry = read_wall_time() + Duration::from_millis(ttl_ms);
     let expires_at =
         parent_chain.expires_at.map_or(requested_expiry, |time| time.min(requested_expiry));
+    let quota = signer.caller.read_sub_agent_quota()?;
     let issue_token = signer.caller.create_token_issuer(expires_at);
     let results = signer
-        .run_command(|wait| IdentityCommand::CreateSubAgents { parent, names, expires_at, wait })
+        .run_command(|wait| IdentityCommand::CreateSubAgents {
+            parent,
+            names,
+            expires_at,
+            quota,
+            wait,
+        })
         .await?;
     let describe =
         |agent: AgentInfo| SubAgent { token: issue_token(&agent.name), agent, expires_at };
