@@ -28,18 +28,25 @@ def node(cluster):
     return node
 
 
-@pytest.mark.known_bug("86.5")
-def test_task_shows_no_file_to_a_caller_that_cannot_decode_it(node):
+@pytest.mark.parametrize(
+    ("state", "field"), [("completed", "result"), ("input_required", "question")]
+)
+def test_task_shows_no_file_to_a_caller_that_cannot_decode_it(node, state, field):
     task = node.open_task("requester", "worker", "request")
     assert node.receive_texts(agents=["worker"]) == ["request"]
-    update = {"payload": upload_file(node, "worker"), "state": "completed"}
+    update = {"payload": upload_file(node, "worker"), "state": state}
     node.call_api(f"/v1/agents/worker/tasks/{task['id']}/updates", update)
 
-    details = node.get_task("requester", task, 30_000)
-    assert_promise("file" not in details.get("result", {}).get("payload", {}), details)
+    path = f"/v1/agents/requester/tasks/{task['id']}"
+    wait_until(lambda: field in node.call_api(f"{path}?accept_files=true"), f"the {field}")
+    for call_path, body in [(path, None), (f"{path}/owner", {"consumer": "reader"})]:
+        details = node.call_api(call_path, body)
+        assert_promise(field not in details, details)
+        assert (details["state"], details["has_omitted_file"]) == (state, True)
+        details = node.call_api(f"{call_path}?accept_files=true", body)
+        assert details[field]["payload"] == update["payload"]
 
 
-@pytest.mark.known_bug("86.5")
 def test_dead_letters_show_no_file_to_a_caller_that_cannot_decode_it(node):
     message = {"to": "worker", "payload": upload_file(node, "requester")}
     node.call_api("/v1/agents/requester/messages", message)
@@ -48,3 +55,7 @@ def test_dead_letters_show_no_file_to_a_caller_that_cannot_decode_it(node):
 
     (item,) = wait_until(lambda: node.call_api("/v1/inbox/dead-letters")["items"], "a dead letter")
     assert_promise("file" not in item["message"]["payload"], item)
+    assert item["payload_damaged"]
+    (item,) = node.call_api("/v1/inbox/dead-letters?accept_files=true")["items"]
+    assert item["message"]["payload"] == message["payload"]
+    assert "payload_damaged" not in item

@@ -185,6 +185,7 @@ export class Agent {
 
   async #readPages<Item>(path: string, limit: number): Promise<Item[]> {
     const query = new URLSearchParams({ agent: this.name, limit: `${MAX_BATCH_ITEMS}` });
+    query.set("accept_files", "true");
     const items: Item[] = [];
     for (;;) {
       const page = await this.#sender.transport.retryRequest<{

@@ -115,7 +115,7 @@ export class Sender {
   }
 
   takeOverTask(taskId: string, requestSendId?: string): Promise<TaskJson> {
-    const path = `/v1/agents/${this.agent}/tasks/${encodeURIComponent(taskId)}/owner`;
+    const path = `/v1/agents/${this.agent}/tasks/${encodeURIComponent(taskId)}/owner?accept_files=true`;
     return this.transport.retryRequest("POST", path, { request_send_id: requestSendId });
   }
 

@@ -240,7 +240,12 @@ impl Agent {
     async fn read_pages<T: DeserializeOwned>(&self, path: &str, limit: usize) -> Result<Vec<T>> {
         let agent = Some(self.name().clone());
         let (mut query, mut items) = (
-            ListQuery { agent, limit: limits::MAX_BATCH_ITEMS, ..ListQuery::default() },
+            ListQuery {
+                agent,
+                limit: limits::MAX_BATCH_ITEMS,
+                accept_files: true,
+                ..ListQuery::default()
+            },
             Vec::new(),
         );
         loop {

@@ -232,7 +232,8 @@ impl Client {
 
     /// Returns one page, since dead letters include their payloads.
     pub async fn list_dead_letters(&self, query: &ListQuery) -> Result<Page<DeadLetter>> {
-        self.get_page("/v1/inbox/dead-letters", query).await
+        self.get_page("/v1/inbox/dead-letters", &ListQuery { accept_files: true, ..query.clone() })
+            .await
     }
 
     /// Returns dead letters to their queues. The outcomes that their senders saw do not change.
@@ -299,7 +300,7 @@ impl Client {
         wait: Duration,
     ) -> Result<TaskDetails> {
         let wait_ms = to_milliseconds(wait);
-        let path = format!("/v1/agents/{agent}/tasks/{id}?wait_ms={wait_ms}");
+        let path = format!("/v1/agents/{agent}/tasks/{id}?wait_ms={wait_ms}&accept_files=true");
         self.send_request(Method::GET, &path, Vec::new(), wait_ms).await
     }
 
@@ -311,7 +312,8 @@ impl Client {
         consumer: &Name,
     ) -> Result<TaskDetails> {
         let request = TaskOwnerRequest { consumer: Some(consumer.clone()), request_send_id: None };
-        self.post(&format!("/v1/agents/{agent}/tasks/{id}/owner"), &request, 0).await
+        self.post(&format!("/v1/agents/{agent}/tasks/{id}/owner?accept_files=true"), &request, 0)
+            .await
     }
 
     /// Gives the task's messages to the readers of its transcript.
@@ -321,7 +323,7 @@ impl Client {
         id: TaskId,
         request_send_id: Option<SendId>,
     ) -> Result<TaskDetails> {
-        let path = format!("/v1/agents/{agent}/tasks/{id}/owner");
+        let path = format!("/v1/agents/{agent}/tasks/{id}/owner?accept_files=true");
         self.post(&path, &TaskOwnerRequest { consumer: None, request_send_id }, 0).await
     }
 

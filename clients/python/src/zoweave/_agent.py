@@ -178,7 +178,7 @@ class AsyncAgent:
         return letters
 
     async def _read_pages(self, path: str) -> AsyncGenerator[JsonObject, None]:
-        path, after = f"{path}?agent={self.name}&limit={MAX_BATCH_ITEMS}", ""
+        path, after = f"{path}?agent={self.name}&limit={MAX_BATCH_ITEMS}&accept_files=true", ""
         while True:
             page = await self._sender.transport.retry_request("GET", path + after)
             for item in page["items"]:

@@ -87,7 +87,7 @@ class Sender:
         return await self._batcher.submit_item(template, task_id, request, options, retry_timeout)
 
     async def take_over_task(self, task_id: str, request_send_id: str | None) -> JsonObject:
-        path = f"/v1/agents/{self.agent}/tasks/{quote(task_id, safe='')}/owner"
+        path = f"/v1/agents/{self.agent}/tasks/{quote(task_id, safe='')}/owner?accept_files=true"
         body = {"request_send_id": request_send_id}
         return dict(await self.transport.retry_request("POST", path, body))
 

@@ -58,6 +58,10 @@ pub struct ListQuery {
     pub limit: usize,
     /// Returns each dead letter with an empty payload and `notice.encoded`, and no reply fields.
     pub omit_payloads: bool,
+    /// Whether the caller can decode a file. If not, a dead letter that is one has an empty payload and
+    /// `payload_damaged`. The libraries set it.
+    #[serde(skip_serializing_if = "super::is_default")]
+    pub accept_files: bool,
 }
 
 impl ListQuery {
@@ -80,7 +84,7 @@ impl ListQuery {
 
 impl Default for ListQuery {
     fn default() -> Self {
-        Self { agent: None, after: None, limit: 1000, omit_payloads: false }
+        Self { agent: None, after: None, limit: 1000, omit_payloads: false, accept_files: false }
     }
 }
 

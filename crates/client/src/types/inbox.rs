@@ -345,7 +345,7 @@ pub struct DeadLetter {
     pub reason: FailureReason,
     pub failed_at: Timestamp,
     /// The node could not read the payload from its disk, so `message` has an empty one. Or the payload
-    /// is a file, and the node lacks its content.
+    /// is a file, and the node lacks its content or the query lacks `accept_files`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub payload_damaged: bool,
     /// The sender was restored, which revoked the key that signed the message, and has not sent it again.

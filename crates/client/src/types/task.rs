@@ -167,6 +167,9 @@ pub struct TaskDetails {
     /// At the requester, the unanswered message that set `input_required` or `auth_required`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub question: Option<ReceivedMessage>,
+    /// `result` or `question` is absent because it is a file, and the query lacks `accept_files`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub has_omitted_file: bool,
     /// How many of the peer's updates have arrived and are neither claimed nor acknowledged.
     pub unread_count: usize,
     /// How many of the peer's updates are claimed and not yet settled.

@@ -120,7 +120,15 @@ async fn list_dead_letters(
     caller: Caller,
     Query(query): Query<ListQuery>,
 ) -> JsonResult<Page<DeadLetter>> {
-    caller.forward_command(InboxCommand::ListDeadLetters(caller.restrict_query(query)?)).await
+    let accept_files = query.accept_files;
+    let mut page: Page<DeadLetter> =
+        caller.run_command(InboxCommand::ListDeadLetters(caller.restrict_query(query)?)).await?;
+    for letter in &mut page.items {
+        if !accept_files && letter.message.payload.format == PayloadFormat::File {
+            (letter.message.payload, letter.payload_damaged) = (Payload::default(), true);
+        }
+    }
+    Ok(Json(page))
 }
 
 /// Returns dead letters to their queues. The outcomes that their senders saw do not change.

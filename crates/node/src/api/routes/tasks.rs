@@ -24,6 +24,16 @@ struct TaskQuery {
     request_send_id: Option<SendId>,
     /// How long to wait for the task's end. The response has the state at that time.
     wait_ms: u64,
+    /// Whether the caller can decode a file. If not, a result or question that is one is omitted.
+    accept_files: bool,
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct OwnerQuery {
+    /// Whether the caller can decode a file. If not, a result or question that is one is omitted.
+    accept_files: bool,
 }
 
 pub(super) fn build_routes() -> Routes {
@@ -125,26 +135,43 @@ async fn run_update(
 async fn get_task(
     caller: Caller,
     Path((agent, task)): Path<(Name, TaskId)>,
-    Query(TaskQuery { request_send_id, wait_ms }): Query<TaskQuery>,
+    Query(TaskQuery { request_send_id, wait_ms, accept_files }): Query<TaskQuery>,
 ) -> JsonResult<Box<TaskDetails>> {
     caller.require_agent(&agent)?;
     check_wait(wait_ms)?;
     let wait = Duration::from_millis(wait_ms);
-    caller.forward_command(TasksCommand::Get { agent, task, request_send_id, wait }).await
+    let command = TasksCommand::Get { agent, task, request_send_id, wait };
+    fetch_task_details(&caller, command, accept_files).await
 }
 
 /// Routes a task's unclaimed messages to a consumer, or to the readers of its transcript.
 #[utoipa::path(post, path = "/v1/agents/{name}/tasks/{id}/owner",
-    params(("name" = Name, Path), ("id" = TaskId, Path)),
+    params(("name" = Name, Path), ("id" = TaskId, Path), OwnerQuery),
     request_body = TaskOwnerRequest, responses((status = OK, body = TaskDetails)))]
 async fn set_task_owner(
     caller: Caller,
     Path((agent, task)): Path<(Name, TaskId)>,
+    Query(OwnerQuery { accept_files }): Query<OwnerQuery>,
     Json(mut owner): Json<TaskOwnerRequest>,
 ) -> JsonResult<Box<TaskDetails>> {
     caller.require_agent(&agent)?;
     owner.consumer = owner.consumer.map(|consumer| qualify_consumer(&caller, consumer));
-    caller.forward_command(TasksCommand::SetOwner { agent, task, owner }).await
+    fetch_task_details(&caller, TasksCommand::SetOwner { agent, task, owner }, accept_files).await
+}
+
+/// Keeps the task's state even if it omits the result, since a failure would invite a second run.
+async fn fetch_task_details(
+    caller: &Caller,
+    command: TasksCommand,
+    accept_files: bool,
+) -> JsonResult<Box<TaskDetails>> {
+    let mut details: Box<TaskDetails> = caller.run_command(command).await?;
+    if !accept_files {
+        let is_file = |message: &mut ReceivedMessage| message.payload.format == PayloadFormat::File;
+        let omitted = [details.result.take_if(is_file), details.question.take_if(is_file)];
+        details.has_omitted_file = omitted.iter().any(Option::is_some);
+    }
+    Ok(Json(details))
 }
 
 /// Lists one agent's tasks.

@@ -144,6 +144,7 @@ pub(super) fn describe_task(
     let claimed_count = backlog.task_routes.iter_claimed(stream).count();
     let has_owner = backlog.task_routes.is_owned(stream);
     Ok(Box::new(TaskDetails {
+        has_omitted_file: false,
         info: task.describe_task(services.store(), key),
         result,
         question,
