@@ -28,6 +28,8 @@ pub struct BackupConfig {
 impl BackupConfig {
     /// In the secrets directory.
     pub const CREDENTIALS_FILE: &str = "backup.credentials";
+    /// In the secrets directory. It authenticates the backups.
+    pub const SECRET_FILE: &str = "backup.secret";
 
     pub fn get_last_time(&self) -> Option<Timestamp> {
         *self.last_time.lock().expect("no holder panics")

@@ -21,6 +21,7 @@ use crate::support::*;
 
 const CREDENTIALS: &str =
     "\u{feff}access_key_id = 'tester'\r\nsecret_access_key = 'not-a-real-secret'\r\n";
+const FOREIGN_ERROR: &str = "not written with this secrets/backup.secret";
 
 /// Has the bucket `backups`, and listens only on the loopback interface.
 struct S3Server {
@@ -107,6 +108,17 @@ fn configure_backups(directory: &Path, name: &str, endpoint: SocketAddr, options
     let path = directory.join(name).join("secrets/backup.credentials");
     path.exists().then(|| fs::remove_file(&path).unwrap());
     files::create_secret_file(&path, CREDENTIALS).unwrap();
+    derive_secret(directory, name, name);
+}
+
+/// Gives the hub or node `name` the backup secret for `secret_name`.
+fn derive_secret(directory: &Path, name: &str, secret_name: &str) {
+    let path = format!("{name}/secrets/backup.secret");
+    directory.join(&path).exists().then(|| fs::remove_file(directory.join(&path)).unwrap());
+    run_command(
+        directory,
+        &format!("backup derive-secret {secret_name} {path} --identity-file backup.key"),
+    );
 }
 
 /// Lists the URLs of the backups of `role`, oldest first.
@@ -169,6 +181,7 @@ async fn scheduled_backups_are_encrypted_pruned_and_restored() {
         &format!("backup verify S3://backups/daily --directory hub-0 {options}"),
     );
     assert!(verdict.starts_with(&format!("{hub_backup} is intact")), "{verdict}");
+    derive_secret(directory, "node-0", "hub-0");
     assert_command_fails(
         directory,
         &format!("node restore node-0 {hub_backup} {options}"),
@@ -176,7 +189,11 @@ async fn scheduled_backups_are_encrypted_pruned_and_restored() {
     );
     for (name, role) in [("hub-0", "hub"), ("node-0", "node")] {
         fs::remove_dir_all(directory.join(name).join("data")).unwrap();
-        run_command(directory, &format!("{role} restore {name} s3://backups/daily {options}"));
+        fs::remove_file(directory.join(name).join("secrets/backup.secret")).unwrap();
+        let restore = format!("{role} restore {name} s3://backups/daily {options}");
+        assert_command_fails(directory, &restore, "zoweave backup derive-secret");
+        derive_secret(directory, name, name);
+        run_command(directory, &restore);
     }
     federation.start().await.unwrap();
     assert_eq!(receive_text(&mut start_consumer(&alice)).await, "waiting in the inbox");
@@ -273,6 +290,8 @@ async fn interrupted_damaged_and_foreign_backups_restore_nothing() {
         "not encrypted for the key",
     );
     configure_backups(directory, "node-1", server.address, "");
+    assert_command_fails(directory, &restore(&url).replace("node-0", "node-1"), FOREIGN_ERROR);
+    derive_secret(directory, "node-1", "node-0");
     assert_command_fails(
         directory,
         &restore(&url).replace("node-0", "node-1"),
@@ -373,7 +392,6 @@ async fn only_the_configured_endpoint_and_credentials_are_used() {
 
 /// The writer knows only the public key and the names in the bucket.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "bug 89.2: the planted backup is restored")]
 async fn backup_from_another_writer_is_refused() {
     let (server, mut federation) = tokio::join!(S3Server::start(), TestFederation::start(2, 1));
     let directory = &federation.path().to_owned();
@@ -398,6 +416,28 @@ async fn backup_from_another_writer_is_refused() {
     server.call_filer(&["--upload-file", object_path.to_str().unwrap()], key).await;
 
     let restore = "node restore node-0 s3://backups/daily --identity-file backup.key";
-    let output = build_command(directory, restore).output().unwrap();
-    assert!(!output.status.success(), "bug 89.2: the planted backup is restored");
+    assert_command_fails(directory, restore, FOREIGN_ERROR);
+    let verify = "backup verify s3://backups/daily --directory node-0 --identity-file backup.key";
+    assert_command_fails(directory, verify, FOREIGN_ERROR);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn older_backup_under_a_newer_name_is_refused() {
+    let (server, mut federation) = tokio::join!(S3Server::start(), TestFederation::start(2, 1));
+    let directory = &federation.path().to_owned();
+    federation.stop().await.unwrap();
+    configure_backups(directory, "hub-0", server.address, "");
+    let [older_url, newer_url] = [(); 2].map(|()| {
+        run_json_command(directory, "hub backup hub-0")["backup"].as_str().unwrap().to_owned()
+    });
+    let [older_key, newer_key] =
+        [&older_url, &newer_url].map(|url| url.strip_prefix("s3://backups/").unwrap());
+
+    let path = directory.join("older.age");
+    fs::write(&path, server.call_filer(&[], older_key).await).unwrap();
+    server.call_filer(&["--upload-file", path.to_str().unwrap()], newer_key).await;
+
+    let restore = |url: &str| format!("hub restore hub-0 {url} --identity-file backup.key");
+    assert_command_fails(directory, &restore("s3://backups/daily"), "not at the time in its name");
+    run_command(directory, &restore(&older_url));
 }

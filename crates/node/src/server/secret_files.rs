@@ -30,12 +30,13 @@ use crate::keyring::{
 use crate::replication::{ReplicaList, SecretStorage};
 
 /// In the order of their installation: a secret's tag precedes its removal.
-const WHOLE_FILES: [&str; 7] = [
+const WHOLE_FILES: [&str; 8] = [
     EXPORTED_TAGS_FILE_NAME,
     SECRET_FILE_NAME,
     INVITATION_FILE,
     FALLBACK_FILE_NAME,
     BackupConfig::CREDENTIALS_FILE,
+    BackupConfig::SECRET_FILE,
     REPLICA_LIST_FILE,
     DEFAULT_TOKEN_FILE,
 ];

@@ -1,6 +1,7 @@
 //! A backup as one encrypted stream: in the age format, a line with the manifest and then the store's rows.
+//! A [MAC](super::authentication) follows each of the two.
 
-use std::io::{BufRead, BufReader, Read, Write};
+use std::io::{BufReader, Read, Write};
 use std::path::{Path, PathBuf};
 
 use age::secrecy::ExposeSecret;
@@ -13,11 +14,10 @@ use zoweave_runtime::config::BackupConfig;
 use zoweave_runtime::files;
 use zoweave_runtime::store::disk;
 
+use super::authentication::BackupSecret;
 use super::bucket::{Bucket, ObjectUrl};
 use super::manifest::Manifest;
 
-/// Above the manifest of a node that has replaced its secret thousands of times.
-const MAX_MANIFEST_BYTES: u64 = 1 << 20;
 /// Each write that reaches the upload costs a hand-over between two threads.
 const WRITE_BUFFER_BYTES: usize = 1 << 20;
 
@@ -52,15 +52,16 @@ pub fn parse_recipients(config: &BackupConfig) -> Result<Vec<age::pq::Recipient>
 pub async fn upload_store(
     (bucket, url): (&Bucket, &ObjectUrl),
     recipients: Vec<age::pq::Recipient>,
+    secret: BackupSecret,
     manifest: &Manifest,
     data_directory: &Path,
     confirm: impl Future<Output = Result<()>>,
 ) -> Result<u64> {
     let upload = bucket.start_upload(url, super::measure_directory(data_directory)?);
     let mut output = CountingWriter { inner: SyncIoBridge::new(upload), byte_count: 0 };
-    let (header, path) = (serde_json::to_string(manifest)? + "\n", data_directory.to_owned());
+    let (header, path) = (serde_json::to_string(manifest)?, data_directory.to_owned());
     let (result, output) = spawn_blocking(move || {
-        let result = write_archive(&mut output, &recipients, &header, &path);
+        let result = write_archive(&mut output, &recipients, &secret, &header, &path);
         (result, output)
     })
     .await?;
@@ -78,10 +79,12 @@ pub async fn upload_store(
     Ok(output.byte_count)
 }
 
-/// Decrypts a backup, and passes its manifest and its rows to `read_rows` on another thread.
+/// Decrypts a backup, and passes its authenticated manifest and its rows to `read_rows` on another thread.
+/// That must read them to their end, which authenticates them too.
 pub async fn download_store<T: Send + 'static>(
     (bucket, url): (&Bucket, &ObjectUrl),
     identity_file: Option<&PathBuf>,
+    secret: BackupSecret,
     read_rows: impl FnOnce(Manifest, &mut dyn Read) -> Result<T> + Send + 'static,
 ) -> Result<T> {
     let path = identity_file
@@ -91,17 +94,23 @@ pub async fn download_store<T: Send + 'static>(
         .with_context(|| format!("{} is not a key from `zoweave backup keygen`", path.display()))?
         .into_identities()?;
     let input = SyncIoBridge::new(bucket.start_download(url).await?);
+    let named_time = url.parse_name().map(|(_, time)| time);
     spawn_blocking(move || {
         let identities = identities.iter().map(|identity| identity.as_ref() as &dyn age::Identity);
-        let mut input = match age::Decryptor::new_buffered(input)?.decrypt(identities) {
+        let input = match age::Decryptor::new_buffered(input)?.decrypt(identities) {
             Err(age::DecryptError::NoMatchingKeys) => {
                 bail!("it was not encrypted for the key in --identity-file")
             }
             result => BufReader::new(result?),
         };
-        let mut header = String::new();
-        input.by_ref().take(MAX_MANIFEST_BYTES).read_line(&mut header)?;
-        read_rows(Manifest::parse(&header)?, &mut input)
+        let (header, mut rows) = secret.start_reading(input)?;
+        let manifest = Manifest::parse(&header)?;
+        ensure!(
+            named_time.is_none_or(|time| time == manifest.created_at),
+            "it was taken at {}, not at the time in its name, so someone has copied it",
+            manifest.created_at
+        );
+        read_rows(manifest, &mut rows)
     })
     .await?
 }
@@ -109,16 +118,17 @@ pub async fn download_store<T: Send + 'static>(
 fn write_archive(
     output: &mut impl Write,
     recipients: &[age::pq::Recipient],
+    secret: &BackupSecret,
     header: &str,
     data_directory: &Path,
 ) -> Result<()> {
     let encryptor =
         age::Encryptor::with_recipients(recipients.iter().map(|key| key as &dyn age::Recipient))?;
-    let mut output =
+    let output =
         encryptor.wrap_output(std::io::BufWriter::with_capacity(WRITE_BUFFER_BYTES, output))?;
-    output.write_all(header.as_bytes())?;
+    let mut output = secret.start_writing(output, header)?;
     disk::export_store(data_directory, &mut output)?;
-    Ok(output.finish()?.flush()?)
+    Ok(output.finish()?.finish()?.flush()?)
 }
 
 struct CountingWriter<W> {

@@ -73,7 +73,7 @@ impl ObjectUrl {
     }
 
     /// The inverse of [`Self::name_backup`].
-    fn parse_name(&self) -> Option<(String, Timestamp)> {
+    pub fn parse_name(&self) -> Option<(String, Timestamp)> {
         let name = self.key.filename()?.strip_suffix(SUFFIX)?;
         let (series, time) =
             name.split_at_checked(name.len().checked_sub("-2027-01-10T183000.000Z".len())?)?;

@@ -4,6 +4,7 @@
 //! appears under its name only when it is complete.
 
 mod archive;
+mod authentication;
 mod bucket;
 mod http_client;
 mod manifest;
@@ -19,9 +20,11 @@ use bytesize::ByteSize;
 use clap::builder::{PathBufValueParser, TypedValueParser};
 use serde_json::json;
 use tempfile::TempDir;
+use zoweave_protocol::Name;
 use zoweave_runtime::files;
 use zoweave_runtime::store::disk;
 
+pub use self::authentication::BackupSecret;
 pub use self::bucket::Bucket;
 use self::bucket::{ObjectUrl, StoredBackup, parse_configured_url, require_backup_config};
 use self::manifest::Manifest;
@@ -47,7 +50,7 @@ pub enum BackupCommand {
         /// s3://BUCKET/KEY, or s3://BUCKET/PREFIX for the latest backup there
         #[arg(value_parser = build_location_parser())]
         backup: Location,
-        /// For a bucket: a hub's or node's directory, whose endpoint and credentials are used
+        /// For a bucket: a hub's or node's directory, whose endpoint, credentials and backup secret are used
         #[arg(long, value_name = "DIR")]
         directory: Option<PathBuf>,
         /// For a bucket: the private key that `backup keygen` wrote
@@ -58,6 +61,16 @@ pub enum BackupCommand {
     List { directory: PathBuf },
     /// Create the private key that decrypts backups, and print its public key
     Keygen { file: PathBuf },
+    /// Create the secret with which one hub or node authenticates its backups in a bucket
+    DeriveSecret {
+        /// A name that no other hub or node uses with this key. The same name yields the same secret
+        name: Name,
+        /// The file to create. It belongs at DIR/secrets/backup.secret
+        file: PathBuf,
+        /// The private key that `backup keygen` wrote
+        #[arg(long, value_name = "FILE")]
+        identity_file: PathBuf,
+    },
 }
 
 #[derive(Debug, Clone)]
@@ -86,6 +99,14 @@ impl BackupCommand {
                 );
                 output.print(&json!({ "recipient": recipient }), &recipient)
             }
+            Self::DeriveSecret { name, file, identity_file } => {
+                BackupSecret::derive(&identity_file, &name)?.create_file(&file)?;
+                let text = format!(
+                    "Wrote {}. Keep the name {name} with the key, to derive it again after a loss.",
+                    file.display()
+                );
+                output.print(&json!({ "name": name, "file": file.display().to_string() }), text)
+            }
             Self::List { directory } => {
                 let backups =
                     Bucket::open(Subject::load(&directory)?.config(), None)?.list_backups().await?;
@@ -108,6 +129,7 @@ impl BackupCommand {
                 let download = archive::download_store(
                     (&bucket, &url),
                     identity_file.as_ref(),
+                    BackupSecret::read(subject.config())?,
                     |manifest, mut rows| Ok((Some(manifest), disk::verify_export(&mut rows)?)),
                 );
                 print_verdict(&url, download.await, output)
@@ -172,6 +194,7 @@ async fn upload_to_bucket(
     let upload = archive::upload_store(
         (&bucket, &url),
         recipients,
+        BackupSecret::read(subject.config())?,
         manifest,
         subject.data_directory(),
         confirm,

@@ -16,8 +16,8 @@ use zoweave_runtime::store::disk;
 
 use super::manifest::{Manifest, Owner};
 use super::{
-    Bucket, Location, Subject, archive, build_location_parser, create_staging_directory,
-    select_backup,
+    BackupSecret, Bucket, Location, Subject, archive, build_location_parser,
+    create_staging_directory, select_backup,
 };
 use crate::output::Output;
 
@@ -103,6 +103,7 @@ impl RestoreArguments {
                 let download = archive::download_store(
                     (&bucket, &url),
                     self.identity_file.as_ref(),
+                    BackupSecret::read(subject.config())?,
                     move |manifest, mut rows| {
                         let tags = check_manifest(Some(manifest), &expected)?;
                         disk::import_store(&mut rows, &target)?;

@@ -6,7 +6,7 @@ use zoweave_protocol::Timestamp;
 
 use super::report::Report;
 use super::run_probe;
-use crate::commands::backup::{Bucket, Subject, check_backup_config};
+use crate::commands::backup::{BackupSecret, Bucket, Subject, check_backup_config};
 
 const REMEDY: &str = "read the process's log, and see docs/runbooks/backup.md";
 
@@ -15,6 +15,7 @@ pub async fn check_backups(report: &mut Report, subject: &Subject) {
     let Some(config) = &subject.config().backup else { return };
     let find_latest = async {
         check_backup_config(config)?;
+        BackupSecret::read(subject.config())?;
         let (bucket, series) = (Bucket::open(subject.config(), None)?, subject.derive_series()?);
         bucket.find_latest_backup(&series, subject.config().settings.max_clock_skew).await
     };
@@ -22,7 +23,7 @@ pub async fn check_backups(report: &mut Report, subject: &Subject) {
         Err(error) => report.add_error(
             "backup",
             error,
-            "correct the table [backup] and secrets/backup.credentials",
+            "correct the table [backup], secrets/backup.credentials and secrets/backup.secret",
         ),
         Ok(None) => {
             report.add_warning("backup", format!("{} has no backup yet", config.url), REMEDY)
