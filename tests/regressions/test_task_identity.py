@@ -27,7 +27,6 @@ from test_question_binding import get_question_text
 from test_reused_task_keys import (
     KEY_RETENTION_SECONDS,
     advance_clocks,
-    expect_bug,
     open_library_agent,
     receive_request,
 )
@@ -205,7 +204,7 @@ def test_library_cancels_a_listed_message_of_another_process(cluster, second_key
     assert_promise(node.get_outcome(message)["state"] == "failed", error)
 
 
-@pytest.mark.parametrize("second_key", [expect_bug("35.7", "report"), "other"])
+@pytest.mark.parametrize("second_key", ["report", "other"])
 def test_library_awaits_a_listed_message_of_another_process(cluster, second_key):
     node, peer, address = start_pair(cluster, clock_offset_file="clock-offset")
     agent = open_library_agent(node, "alice")
@@ -218,7 +217,7 @@ def test_library_awaits_a_listed_message_of_another_process(cluster, second_key)
     node.call_api(f"/v1/agents/alice/messages/{message['id']}", method="DELETE")
     error = None
     try:
-        agent.wait_for_outcome(pending["id"])
+        agent.wait_for_outcome(pending["id"], send_id=pending["send_id"])
     except (zoweave.ApiError, zoweave.DeliveryError) as cause:
         error = cause
     assert_promise(getattr(error, "reason", None) == "canceled", repr(error))

@@ -96,8 +96,12 @@ export class Agent {
     return Channel.join(this.#sender.transport, this.name, address);
   }
 
-  /** Waits until a submitted message is delivered. Throws `DeliveryError` if it fails. */
-  async waitForOutcome(messageId: string): Promise<void> {
+  /**
+   * Waits until a submitted message is delivered. Throws `DeliveryError` if it fails. `sendId`, from
+   * `listPendingMessages`, selects among the messages that have used the same idempotency key. The
+   * default is this handle's last one.
+   */
+  async waitForOutcome(messageId: string, { sendId }: { sendId?: string } = {}): Promise<void> {
     const id = String(messageId).trim().toLowerCase();
     // The node would refuse the whole query that the id shares with other calls.
     if (!/^[0-9a-f]{32}$/.test(id)) {
@@ -106,7 +110,13 @@ export class Agent {
         `messageId ${JSON.stringify(id)} is not 32 hexadecimal digits`,
       );
     }
-    const error = await this.#sender.tracker.waitForMessage(id);
+    if (sendId !== undefined && !/^[0-9a-f]{16}$/.test(sendId)) {
+      throw new ApiError(
+        "invalid_request",
+        `sendId ${JSON.stringify(sendId)} is not 16 hexadecimal digits`,
+      );
+    }
+    const error = await this.#sender.tracker.waitForMessage(id, sendId);
     if (error) throw error;
   }
 

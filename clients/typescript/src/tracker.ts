@@ -73,10 +73,10 @@ export class Tracker {
     this.#unkeyedIds = evictOlderHalf(this.#unkeyedIds, SEND_ID_CAPACITY).set(id, undefined);
   }
 
-  waitForMessage(id: string): Promise<Ending> {
+  waitForMessage(id: string, sendId = this.getSendId(id)): Promise<Ending> {
     // Another process may have used the idempotency key again since that ending.
     if (!this.#unkeyedIds.has(id)) this.#recentEndings.delete(id);
-    return this.#waitForEnd(buildSubject(id, this.getSendId(id)));
+    return this.#waitForEnd(buildSubject(id, sendId));
   }
 
   /** Fails the waiting calls, and ends the event stream. */

@@ -93,6 +93,7 @@ export interface TaskContext {
 
 export interface PendingMessage {
   id: string;
+  sendId?: string;
   recipient: string;
   expiresAt: number;
   ageMs: number;
@@ -339,7 +340,7 @@ function decodeMessageFields(fields: MessageJson): Omit<Message, "saveTo"> {
 
 export function decodePendingMessage(fields: PendingMessageJson): PendingMessage {
   const { id, recipient, expires_at: expiresAt, age_ms: ageMs, waiting_for: waitingFor } = fields;
-  return { id, recipient, expiresAt, ageMs, waitingFor };
+  return { id, sendId: fields.send_id, recipient, expiresAt, ageMs, waitingFor };
 }
 
 export function decodeQueue(fields: QueueJson): QueueInfo {

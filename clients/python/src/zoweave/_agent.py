@@ -86,12 +86,18 @@ class AsyncAgent:
         """Returns a payload for one message, reply or task, which must follow within an hour."""
         return await upload_file(self._sender.transport, self.name, path, name)
 
-    async def wait_for_outcome(self, message_id: str) -> None:
-        """Waits until a submitted message is delivered. Raises DeliveryError if it fails."""
+    async def wait_for_outcome(self, message_id: str, *, send_id: str | None = None) -> None:
+        """Waits until a submitted message is delivered. Raises DeliveryError if it fails.
+
+        send_id, from list_pending_messages, selects among the messages that have used the same
+        idempotency key. The default is this handle's last one.
+        """
         # The node would refuse the whole query that the id shares with other calls.
         if not re.fullmatch("[0-9a-f]{32}", message_id := str(message_id).strip().lower()):
             raise ApiError("invalid_request", f"{message_id = } is not 32 hexadecimal digits")
-        if error := await self._sender.tracker.wait_for_message(message_id):
+        if send_id is not None and not re.fullmatch("[0-9a-f]{16}", send_id):
+            raise ApiError("invalid_request", f"{send_id = } is not 16 hexadecimal digits")
+        if error := await self._sender.tracker.wait_for_message(message_id, send_id):
             raise error
 
     async def cancel_message(self, message_id: str) -> bool:

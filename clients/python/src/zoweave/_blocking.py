@@ -148,8 +148,8 @@ class Agent:
     def upload_file(self, path: StrPath, *, name: str | None = None) -> File:
         return self._thread.run_coroutine(self._agent.upload_file(path, name=name))
 
-    def wait_for_outcome(self, message_id: str) -> None:
-        self._thread.run_coroutine(self._agent.wait_for_outcome(message_id))
+    def wait_for_outcome(self, message_id: str, *, send_id: str | None = None) -> None:
+        self._thread.run_coroutine(self._agent.wait_for_outcome(message_id, send_id=send_id))
 
     def cancel_message(self, message_id: str) -> bool:
         return self._thread.run_coroutine(self._agent.cancel_message(message_id))

@@ -70,11 +70,13 @@ class Tracker:
         if len(self._unkeyed_ids) > _SEND_ID_CAPACITY:
             self._unkeyed_ids.popitem(last=False)
 
-    async def wait_for_message(self, message_id: str) -> BaseException | None:
+    async def wait_for_message(
+        self, message_id: str, send_id: str | None = None
+    ) -> BaseException | None:
         if message_id not in self._unkeyed_ids:
             # Another process may have used the idempotency key again since that ending.
             self._recent_endings.pop((message_id, None), None)
-        return await self._wait_for_end((message_id, self.get_send_id(message_id)))
+        return await self._wait_for_end((message_id, send_id or self.get_send_id(message_id)))
 
     async def close(self) -> None:
         self._is_closed = True

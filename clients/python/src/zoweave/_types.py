@@ -73,6 +73,7 @@ class ServeOptions(TypedDict, total=False):
 
 class PendingMessage(TypedDict):
     id: str
+    send_id: str
     recipient: str
     expires_at: int
     age_ms: int
