@@ -18,6 +18,23 @@ A backup could only be a local directory, with a node's messages and keys in pla
 | `secrets/` | Never uploaded | The holder of the backup key could then rotate every agent, and a restore would roll the journals back with the data. |
 | Which replica? | The running active one, which confirms its term before the object appears | A standby cannot know that it has left the set, and a stopped replica knows nothing. |
 
+## Authentication
+
+The first version trusted any object that decrypted ([89.2](bugs/89.2-planted-backup-is-restored.md)). The question was which key an operator still has after losing the machine.
+
+| Key | Why not |
+|---|---|
+| From `hub.key` or the rotation secret | A node may keep its secret off the host. After a replacement, either the old secret's thief can still plant backups, or all earlier backups are refused. |
+| Random, created by the first backup | The offline copy of `secrets/` is usually older, so restores would need a switch that skips the check, which a forger's victim would use too. |
+| One for all who share the public key | One hub or node could write another's backups. |
+| **Derived from the private key and a name** | Chosen. No backup can be read without that key, so whoever can restore can derive it again. No switch skips the check. |
+
+A secret token in the manifest would have done against a writer, but the holder of a second recipient's key could have read and reused it. So there are two keyed BLAKE3 MACs. The first refuses a
+foreign backup before any row is parsed. The manifest does not show the secret's name, since a forger would name its own.
+
+A writer can still delete backups, and plant names that delay the schedule or make `restore` of the prefix fail. `restore` does not fall back to an older backup silently.
+The measurements below precede the MACs.
+
 ## Measurements
 
 A node and SeaweedFS 4.18 on loopback, on 8 cores of a busy machine, with the `timing` profile. All runs are listed.
@@ -37,6 +54,5 @@ An upload holds four parts of 16 MiB. Parts grow once the store exceeds 64 GiB, 
 ## Not done
 
 - Every backup is a full one, and is not compressed.
-- Nothing signs a backup. Whoever has the public key and may write to the bucket can forge one.
 - Only SeaweedFS over plain HTTP was tested. HTTPS uses the webhook's connector.
 - Requests are path-style only, and credentials are static.

@@ -68,6 +68,20 @@ The price is at the hubs, which keep each two-event log. Deleting those needs a 
 A sub-agent's name contains a digest of its root's name and one segment per level, so a token's scope is checked from the name alone. Its token is a MAC over the name and the expiry,
 under the digest of the token that created it. So the node stores no token, and revoking that one ends them all.
 
+## Who may create sub-agents
+
+At first every token that covered the parent could. Each sub-agent costs hubs space for ever, so one agent's token could stop its node from creating agents ([87.6](bugs/87.6-sub-agents-use-up-the-share.md)).
+
+| Right | Why not |
+|---|---|
+| Yes or no | A token with the right could still use the whole share. |
+| A rate, or a number at once | It only delays that. |
+| **A total per stored token** | Chosen. The operator knows the cost when granting it. Derived tokens count toward their issuer's total, so nesting gains nothing. |
+
+The limit is in the token's file, so it has the token's fate in a restore or a takeover. The count is a row that commits with the sub-agents, so a crash or a takeover keeps it, and a restore
+returns it to the backup's. A count in `secrets/` would survive that too, but needs a second durable write, and a token cannot cause a restore.
+A token for the whole node has no limit, since it could always create agents.
+
 ## Measurements
 
 `clients/conformance/benchmark_delegation.py`, on 8 cores with loopback links and the profile `timing`, while other cores were busy:

@@ -14,7 +14,7 @@ A model that had written none of these read the code, and then tried its ideas i
 | The agents of a second lost hub stopped. | A hub that was lost with its whole group held the only evacuation for good. | Fixed: lost hubs take turns. |
 | A queue counted a request that it never offered: seed 1500000000702. | It waited behind a gap when its worker recovered, and its requester then ended the task. | Fixed |
 | Sub-agents stop with their hub. | They cannot rotate. | Open, [89.1](bugs/89.1-agents-stay-at-lost-hub.md). A creation that an acting primary has accepted does move. |
-| A planted backup is restored. | Nothing authenticates it. | Open, [89.2](bugs/89.2-planted-backup-is-restored.md) |
+| A planted backup is restored. | Nothing authenticates it. | Fixed, [89.2](bugs/89.2-planted-backup-is-restored.md) |
 | The waiting mail of a sub-agent that is in the backup becomes a dead letter. | The restore retires it. | Now listed in the guarantees' limits |
 | Seed 3000000000885 at `548cb038`, the only failure of 1,500 drain seeds: a message has no dead letter. | The application took the `sender_restored` of a node that was still recovering as final. The real outcome was `outcome_unknown`, and its recipient was restored too. | Not fixed. I did not find out why the later copy with a body left no dead letter. |
 | Seed 1000000000001120 raises a false `unconfirmed`, by the checker. | Four of six hubs were wiped in turn, and none had installed a view when the fourth followed. That is [73.6](bugs/73.6-stopped-node-depends-on-session-log.md). | Not fixed. I did not find out why the checker sees no cause, or why the first three installed no view for up to 9 s. |

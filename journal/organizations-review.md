@@ -12,7 +12,7 @@ Each fixed bug's test failed before its fix.
 | Use an agent's token to evade that agent's access rules | A sub-agent did: [87.3](bugs/87.3-sub-agent-evades-access-rules.md), fixed. |
 | Use a former signing key | It mints nothing, but can end delegations: [87.4](bugs/87.4-former-key-ends-delegations.md), open. |
 | Write to a sub-agent that a restore has lost | The mail waits until it expires: [87.5](bugs/87.5-mail-waits-for-lost-sub-agent.md), open. |
-| Create sub-agents without end | The node then creates no agent, for good: [87.6](bugs/87.6-sub-agents-use-up-the-share.md), open. |
+| Create sub-agents without end | The node then creates no agent, for good: [87.6](bugs/87.6-sub-agents-use-up-the-share.md), partly fixed. |
 | Move a parent; wipe the active replica of a node with sub-agents | Both work, and now have tests. |
 | End a chain while its claim is withheld | The sender gets `expired` within P4's bound, with `may_have_been_processed`. This has a test now. |
 

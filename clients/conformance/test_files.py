@@ -14,8 +14,9 @@ from typing import Any
 import httpx
 import pytest
 
+import zoweave
 from driver import Driver
-from federation import EXECUTABLE, TIMEOUT, Node, reserve_port, run_zoweave, wait_until
+from federation import EXECUTABLE, REPOSITORY, TIMEOUT, Node, reserve_port, run_zoweave, wait_until
 from slow_links import Hub, SlowLink, run_slow_federation, run_slow_proxy
 
 PART_BYTES = 256 << 10
@@ -24,6 +25,16 @@ FILE_BYTES = (20 << 20) + 1
 # No file of that size passes before a test has noticed its start.
 SLOW_RATE = 1_000_000
 FAST_RATE = 1_000_000_000
+
+TYPESCRIPT_PROGRAM = """
+import assert from "node:assert/strict";
+const [library, taskId] = process.argv.slice(1);
+const client = new (await import(library)).Client();
+const [alice, bob] = [await client.openAgent("alice"), await client.openAgent("bob")];
+assert.equal((await (await alice.resumeTask(taskId)).waitForResult()).payload.name, "source");
+assert.equal((await bob.listDeadLetters())[0].message.payload.name, "source");
+await client.close();
+"""
 
 StartDriver = Callable[..., Driver]
 only_rust = pytest.mark.parametrize("start_driver", ["rust"], indirect=True)
@@ -95,6 +106,31 @@ def test_files_of_each_size_arrive_and_return_as_replies(
         paths = {"path": str(source), "output_path": str(reply_path)}
         assert alice.run_command("request_file", to=bob.address, **paths) is None
         assert reply_path.read_bytes() == source.read_bytes()
+
+
+def test_libraries_get_the_files_of_read_results_and_dead_letters(
+    alice_node: Node, tmp_path: Path
+) -> None:
+    def reject_message(message: zoweave.Message) -> None:
+        raise ValueError(message.payload)
+
+    source = create_file(tmp_path / "source", 100)
+    with zoweave.Client(url=alice_node.url, token=alice_node.token) as client:
+        alice, bob = client.open_agent("alice"), client.open_agent("bob")
+        file = bob.upload_file(source)
+        bob.serve(reject_message, on_task=lambda *_: file)
+        task = alice.open_task(bob.address, "")
+        assert task.wait_for_result().payload == file
+        with pytest.raises(zoweave.DeliveryError):
+            alice.send(bob.address, file)
+        path = f"/v1/agents/alice/tasks/{task.id}"
+        wait_until(lambda: alice_node.call_api("GET", path)["read_index"] == 1)
+
+        assert alice.resume_task(task.id).wait_for_result().payload == file
+        assert [letter.message.payload for letter in bob.list_dead_letters()] == [file]
+    library = REPOSITORY / "clients/typescript/dist/index.js"
+    program = ["node", "--input-type=module", "--eval", TYPESCRIPT_PROGRAM, str(library), task.id]
+    subprocess.run(program, env=alice_node.environment, timeout=TIMEOUT, check=True)
 
 
 def test_saving_replaces_no_other_file(

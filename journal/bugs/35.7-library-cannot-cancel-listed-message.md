@@ -1,6 +1,6 @@
 # 35.7 A library cannot cancel a message that it lists as pending
 
-State: partly fixed
+State: fixed
 
 ## Found by
 
@@ -20,19 +20,13 @@ another.
 
 `cancel_message` names the message of the handle's last listing, unless the handle has sent another with that id since.
 
+`wait_for_outcome` takes a listed message's `send_id`. It cannot follow the listing by itself, which would give the caller of `submit` another message's outcome, as in bug 26.3.
+
 ## Tests
 
 In `tests/regressions/test_task_identity.py`:
-`test_library_cancels_a_listed_message_of_another_process`.
+`test_library_cancels_a_listed_message_of_another_process`, `test_library_awaits_a_listed_message_of_another_process`.
 
 ## Cost
 
 None.
-
-## Remaining
-
-A Python or TypeScript handle that has used an idempotency key cannot await another process's later message with that key:
-`wait_for_outcome` means its own. Following the listing there would give the caller of `submit` another message's outcome, which was bug 26.3.
-The call is the same for both meanings, so only a new argument could fix it. That was not attempted.
-
-`test_library_awaits_a_listed_message_of_another_process[report]` in the same file shows it, and is expected to fail.

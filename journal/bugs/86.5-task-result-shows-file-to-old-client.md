@@ -1,6 +1,6 @@
 # 86.5 A task's result and a dead letter show a file to a client of 0.3
 
-State: open
+State: fixed
 
 ## Symptom
 
@@ -11,11 +11,18 @@ A dead letter that is a file has the same form, and the Rust library of 0.3 refu
 
 `accept_files` covers only polls. `GET /tasks/{id}` and `GET /inbox/dead-letters` do not know what their caller decodes.
 
-## Remaining
+## Fix
 
-Both calls need the parameter, and every library and gateway must send it. Without it, a task could show `failed` with `no_consumer`, and a dead letter an empty payload with `payload_damaged`.
-Showing the file's description as JSON is no fix, since a program would take it for the result.
+Both calls, and `POST /tasks/{id}/owner`, take `accept_files`, which the libraries set. Without it a task omits such a result or question and has `has_omitted_file`, and a dead letter has
+an empty payload and `payload_damaged`.
+
+Showing the file's description as JSON is no fix, since a program would take it for the result. Showing the task as `failed` with `no_consumer` would contradict its events and lists,
+and invite a second run of finished work.
 
 ## Tests
 
-Expected to fail: both tests in `tests/regressions/test_files_for_earlier_clients.py`.
+`tests/regressions/test_files_for_earlier_clients.py`, and `test_libraries_get_the_files_of_read_results_and_dead_letters` in `clients/conformance/test_files.py`.
+
+## Cost
+
+A library of 0.3 reports such a task as a `TaskError` in the state `completed`, with no payload.

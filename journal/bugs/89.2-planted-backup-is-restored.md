@@ -1,6 +1,6 @@
 # 89.2 A backup that someone else wrote to the bucket is restored
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -24,13 +24,14 @@ age authenticates no sender. The manifest's checksum has no key, and the check o
 
 ## Fix
 
-None. A secret token in the encrypted manifest would do, since age protects the stream's integrity. `backup keygen` could derive it from the private key, and `secrets/` would hold it.
-It must differ for each hub and node, or one could still write another's backups.
+Each hub and node has `secrets/backup.secret`, which keys a MAC of the manifest and one of the whole backup. `restore` and `backup verify` require both, and that the manifest has the time in the object's name.
+[Bucket backups](../bucket-backups.md#authentication) has the options.
 
 ## Tests
 
-Expected to fail, in `crates/cli/tests/cli/buckets.rs`: `backup_from_another_writer_is_refused`.
+In `crates/cli/tests/cli/buckets.rs`: `backup_from_another_writer_is_refused`, `older_backup_under_a_newer_name_is_refused`.
+`only_the_unchanged_stream_of_the_same_secret_is_read` in `crates/cli/src/commands/backup/authentication.rs` changes each byte.
 
-## Remaining
+## Cost
 
-Give each hub and node its own prefix, credentials and key, and treat the public key as confidential.
+One more command per hub and node, and one pass of BLAKE3 over each backup.

@@ -25,13 +25,10 @@ components. `scripts/check_bug_index.py --write` generates this page. The
 - [70.4](70.4-retry-matches-expired-import.md) A retry with a reused key fails on the imported claim of an expired message
 - [72.8](72.8-small-files-exceed-quota.md) Files of up to 256 KiB exceed `file_quota`
 - [73.6](73.6-stopped-node-depends-on-session-log.md) A stopped node recovers if a majority is wiped faster than it copies the session log
-- [86.5](86.5-task-result-shows-file-to-old-client.md) A task's result and a dead letter show a file to a client of 0.3
 - [87.4](87.4-former-key-ends-delegations.md) A former signing key can end an agent's delegations
 - [87.5](87.5-mail-waits-for-lost-sub-agent.md) Mail for a sub-agent that a restore has lost waits until it expires
-- [87.6](87.6-sub-agents-use-up-the-share.md) Retired sub-agents use up their invitation's share for ever
 - [87.9](87.9-owner-repeats-post-to-restored-reader.md) A channel's owner can repeat a post to a restored reader
 - [89.1](89.1-agents-stay-at-lost-hub.md) Sub-agents and waiting creations stay at a lost hub
-- [89.2](89.2-planted-backup-is-restored.md) A backup that someone else wrote to the bucket is restored
 
 ## Partly fixed
 
@@ -80,12 +77,12 @@ components. `scripts/check_bug_index.py --write` generates this page. The
 - [34.6](34.6-envelopes-wait-for-removed-hub.md) Envelopes wait for a removed hub, and block their holder's removal
 - [35.2](35.2-restore-revives-earlier-task-result.md) After a restore, a task shows the result of an earlier task with its key
 - [35.3](35.3-repeated-a2a-message-revives-task.md) A repeated A2A message revives a task that a restore has failed
-- [35.7](35.7-library-cannot-cancel-listed-message.md) A library cannot cancel a message that it lists as pending
 - [47.1](47.1-refused-stream-saturates-link.md) A refused stream saturates a slow link
 - [57.2](57.2-first-message-sealed-for-revoked-key.md) A first message to a popular agent is sealed for a revoked key
 - [58.5](58.5-unread-tasks-block-the-read-one.md) Unread tasks block the task that is being read
 - [70.3](70.3-late-counter-discards-later-log.md) A counter that a running node returned too late discards the log at a later restart
 - [73.5](73.5-congestion-window-holds-mail.md) A congestion window holds mail back for one node's fault
+- [87.6](87.6-sub-agents-use-up-the-share.md) Retired sub-agents use up their invitation's share for ever
 
 ## Fixed
 
@@ -338,6 +335,7 @@ components. `scripts/check_bug_index.py --write` generates this page. The
 - [35.4](35.4-answered-question-takes-next-answer.md) An answered question in the MCP inbox takes the next answer
 - [35.5](35.5-mcp-input-closes-unread-question.md) A model's input closes a question that it has not read
 - [35.6](35.6-mcp-refuses-answer-for-next-task.md) The MCP server refuses an answer for an open task as `task_ended`
+- [35.7](35.7-library-cannot-cancel-listed-message.md) A library cannot cancel a message that it lists as pending
 - [35.8](35.8-revoked-updates-stall-resumed-task.md) The iteration of a completed task waits until its deadline after the worker's restore
 - [35.9](35.9-rejected-message-blocks-stream-after-restore.md) After a restore, a rejected message blocks its offline sender's next one
 - [35.10](35.10-mcp-answers-question-of-discarded-query.md) The model's answer goes to a question in a discarded `get_task` result
@@ -417,6 +415,7 @@ components. `scripts/check_bug_index.py --write` generates this page. The
 - [86.2](86.2-node-misses-rule-behind-primary.md) A node that reaches only its primary misses a rule from before the upgrade
 - [86.3](86.3-former-group-lifts-block.md) A thief lifts a block through the group that the node has left
 - [86.4](86.4-root-runs-services-binary.md) A command of root executes a file that the service can write
+- [86.5](86.5-task-result-shows-file-to-old-client.md) A task's result and a dead letter show a file to a client of 0.3
 - [87.1](87.1-delegate-splices-its-chain.md) A delegate can replace, add and omit the links above its own
 - [87.2](87.2-forged-link-delays-delegates.md) A stranger's forged link delays the lookup of a delegator
 - [87.3](87.3-sub-agent-evades-access-rules.md) A sub-agent accepts the senders that its parent blocks
@@ -427,5 +426,6 @@ components. `scripts/check_bug_index.py --write` generates this page. The
 - [88.2](88.2-copy-wins-after-lost-link.md) An emergency rotation after a lost link leaves the agent to a copy
 - [88.3](88.3-held-lookups-starve-first-contact.md) Held lookups starve a first contact with another agent
 - [88.4](88.4-emergency-rotation-returns-unwitnessed.md) An emergency rotation returns unwitnessed although its notice is on the way
+- [89.2](89.2-planted-backup-is-restored.md) A backup that someone else wrote to the bucket is restored
 - [93.1](93.1-repeated-call-follows-lost-mail.md) A call that is repeated during a recovery follows later mail
 - [93.2](93.2-unknown-answers-abort-node.md) A hub's answers to a lookup abort the node

@@ -22,7 +22,6 @@ which name the cases that [no protocol can avoid](../../docs/guarantees.md#what-
 - [29.11](29.11-former-lists-fill-access-quota.md) About 80 emergency rotations with 100,000 rules fill the hub's quota. Later blocks then stay unconfirmed, so a directory's restore lifts them.
 - [1.8](1.8-retired-agent-returns.md) `move --without-old-hub` forks an abandoned agent's log if its node's whole directory and all former cosigners were restored to before two rotations.
 - [13.4](13.4-second-identity-after-move.md) After a restore to before a move that most of the old group has lost too, creating a later agent's name yields a second identity.
-- [89.2](89.2-planted-backup-is-restored.md) Whoever can write to a backup bucket and knows its public key can plant a backup, with messages that the restored node sends or processes as genuine.
 - [22.6](22.6-restore-accepts-foreign-snapshot.md) `restore` accepts another hub's snapshot without `backup.json` if 0.1 or 0.2 wrote it.
 - [39.4](39.4-emptied-node-lacks-frozen-agent.md) A restored node does not regain a frozen agent if its home hub was restored too, and both backups lack that agent.
 - [7.14](7.14-dishonest-hub-or-flood.md) After a flood from an agent's own node or hub, evidence of its duplicity reaches only its group.
@@ -72,7 +71,6 @@ which name the cases that [no protocol can avoid](../../docs/guarantees.md#what-
 - [11.8](11.8-stale-attempt-ends-task.md) A former HTTP worker that omits `attempt` can complete a redelivered task, or fail it after its successor's acknowledgement.
 - [13.9](13.9-rotation-discards-receipts.md) An offline sender gets `expired` if the recipient rotates and stays stopped, and the message had failed there, the recipient has over 4,096 finished messages, or it stopped during the rotation or on a very slow link.
 - [16.4](16.4-mcp-server-takes-other-reply.md) An MCP server that starts while another has lost its connection to the node can take that one's reply.
-- [35.7](35.7-library-cannot-cancel-listed-message.md) A Python or TypeScript handle that has used an idempotency key cannot await another process's later message with it.
 
 ## Work stalls, or resources run out
 
@@ -92,11 +90,10 @@ which name the cases that [no protocol can avoid](../../docs/guarantees.md#what-
 - [7.14](7.14-dishonest-hub-or-flood.md) A group gets no notices once a flood has filled its quota at cosigners with less space than its home hub, and stalls while a member disturbs its views.
 - [47.1](47.1-refused-stream-saturates-link.md) With slow links and disks of a few MiB, a stuck stream can delay another by seconds, or drain at a few messages a minute.
 - [70.2](70.2-withheld-claim-blocks-reused-key.md) A restored sender's message can wait until it expires if it reuses the key of a lost one that its recipient had claimed just before a restart.
-- [86.5](86.5-task-result-shows-file-to-old-client.md) A library of 0.3 cannot decode a task whose result or question is a file, or a dead letter that is one.
 - [72.8](72.8-small-files-exceed-quota.md) Files of up to 256 KiB that a handler does not save exceed `file_quota` for 10 minutes.
 - [73.5](73.5-congestion-window-holds-mail.md) Mail for hundreds of agents of a paused node delays other mail to that hub by a second.
 - [58.5](58.5-unread-tasks-block-the-read-one.md) A requester that reads its tasks one at a time stalls if one worker has more unread tasks with 1 MiB of output than its share of the inbox holds: about 8,000, or one for each 5 MiB of free disk.
-- [87.6](87.6-sub-agents-use-up-the-share.md) Retired sub-agents use their invitation's share at the hubs for ever, so one agent's token can keep its node from creating agents.
+- [87.6](87.6-sub-agents-use-up-the-share.md) Retired sub-agents use their invitation's share at the hubs for ever, so a node that has created enough of them can create no agent. An agent's token can create only as many as its operator allows.
 - [87.5](87.5-mail-waits-for-lost-sub-agent.md) Mail for a sub-agent that its node lost in a restore waits until it expires.
 - [7.15](7.15-node-disk-grows.md) A node's disk grows with every new peer and every rotation of a peer.
 
