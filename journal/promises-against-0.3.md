@@ -30,7 +30,7 @@ Later changes added these:
 | The fix of [55.1](bugs/55.1-joined-group-counts-as-restored.md) | By reading, a restored hub counts as intact if it rejoins a group that it left before the file's `former_groups`. |
 | [Endorsements](lost-machines-review.md) | A missing body blocks its stream's new mail for 60 s. |
 | [Limited races](scale-runs.md), with over 129 hubs | A path that breaks under an open passive link is avoided 2 s later. |
-| Sub-agents | Every agent's token can create them, and so use up its invitation's share (87.6). |
+| Sub-agents | An agent's token can create them only with `--max-sub-agents`, which no token from 0.3 has (87.6). |
 
 ## Why 57.3 stays
 
