@@ -50,6 +50,9 @@ pub struct HubConfig {
     /// Rotations go to an aggregator while this many groups have some within a second. Only
     /// simulations lower it.
     pub busy_group_count: usize,
+    /// A smaller federation has no aggregator, whom a dishonest hub could misuse. Only simulations
+    /// lower it.
+    pub min_aggregating_hub_count: usize,
     /// The stored rotations per origin. Cosigners rely on all hubs having the same value, so it is
     /// not a setting; only simulations lower it.
     pub rotation_quota_bytes: u64,
@@ -89,6 +92,7 @@ impl HubConfig {
             warm_link_count: Self::DEFAULT_WARM_LINK_COUNT,
             popular_requester_count: 3,
             busy_group_count: 16,
+            min_aggregating_hub_count: 130,
             rotation_quota_bytes: ROTATION_QUOTA_BYTES,
             health_check_interval: HEALTH_CHECK_INTERVAL,
             directory_created_at: None,

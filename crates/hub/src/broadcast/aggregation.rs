@@ -1,4 +1,4 @@
-//! Lets one hub publish the rotations of all others while many hubs have some.
+//! Lets one hub of a large federation publish the rotations of all others while many hubs have some.
 //!
 //! A bulletin costs every hub a frame, a signature check and two rows, whether it has one rotation or
 //! 64. So the hubs take turns as the **aggregator**, which publishes what they submit at a fixed rate.
@@ -75,7 +75,7 @@ impl Submitter {
             self.window_end = now + MEASUREMENT_WINDOW;
             self.homes.clear();
         }
-        if self.homes.len() >= min_home_count {
+        if self.homes.len() >= min_home_count || !has_aggregator(context) {
             return;
         }
         // The events are unverified, and can name any hub.
@@ -181,7 +181,7 @@ impl Broadcast {
             .any(|time| get_aggregator(context, time) == context.hub_id);
         let byte_count = codec::compute_encoded_size(&events) as u64;
         if !has_turn
-            || context.federation.hubs().len() < context.config.busy_group_count
+            || !has_aggregator(context)
             || !self.is_synchronized()
             || !self.archive.can_aggregate(context.hub_id)
         {
@@ -202,6 +202,10 @@ impl Broadcast {
         }
         is_complete
     }
+}
+
+fn has_aggregator(context: &Context) -> bool {
+    context.federation.hubs().len() >= context.config.min_aggregating_hub_count
 }
 
 fn get_aggregator(context: &Context, time: Timestamp) -> HubId {

@@ -157,7 +157,7 @@ impl Driver {
                 config.warm_link_count = 0;
             }
             if seed.is_multiple_of(AGGREGATION_SEED_INTERVAL) {
-                config.busy_group_count = 1;
+                (config.busy_group_count, config.min_aggregating_hub_count) = (1, 0);
             }
         }
         for node in (0..simulation.node_count())

@@ -1,6 +1,7 @@
 //! While many hubs have rotations, one hub publishes them all, and no one depends on it.
 
 use zoweave_client::types::RotateRequest;
+use zoweave_hub::HubConfig;
 use zoweave_protocol::bulletin::{Bulletin, BulletinContent};
 use zoweave_protocol::key_log::RotationKind;
 use zoweave_protocol::wire::BroadcastFrame;
@@ -24,6 +25,10 @@ struct BusyFederation {
 
 impl BusyFederation {
     fn start() -> Self {
+        Self::start_with(|config| config.min_aggregating_hub_count = LARGE_HUB_COUNT)
+    }
+
+    fn start_with(configure: fn(&mut HubConfig)) -> Self {
         let mut simulation = Simulation::new(Options {
             hub_count: LARGE_HUB_COUNT,
             node_hubs: (0..LARGE_HUB_COUNT).collect(),
@@ -31,6 +36,7 @@ impl BusyFederation {
         });
         for hub in 0..LARGE_HUB_COUNT {
             simulation.hub_config_mut(hub).rotation_quota_bytes = QUOTA_BYTES;
+            configure(simulation.hub_config_mut(hub));
         }
         simulation.start_stopped_hosts();
         let agents =
@@ -303,8 +309,13 @@ fn restored_hub_gets_a_rotation_whose_aggregator_exhausts_its_quota_later() {
 }
 
 #[test]
-fn rotations_of_invented_hubs_make_no_small_federation_aggregate() {
+fn rotations_of_invented_hubs_make_no_hub_aggregate() {
     let (mut simulation, alice, _) = start_federation();
+    for hub in 0..HUB_COUNT {
+        simulation.hub_config_mut(hub).min_aggregating_hub_count = HUB_COUNT;
+        simulation.restart_host(Host::Hub(hub), StopKind::Graceful);
+        simulation.run_for(3 * SECOND);
+    }
     let submission_count = sum_frames(&mut simulation, |_, frame| {
         matches!(frame, Frame::Broadcast(BroadcastFrame::Submit(_))).into()
     });
@@ -330,4 +341,47 @@ fn no_hub_of_a_small_federation_accepts_submissions() {
     }
     simulation.run_for(SECOND);
     assert_eq!(get_status(&mut simulation, BOB_HUB).stored_bulletin_count, 0);
+}
+
+#[test]
+fn dishonest_hub_delays_no_revocation_and_stores_nothing_in_a_busy_federation_of_24() {
+    let mut federation = BusyFederation::start_with(|_| {});
+    let event = federation.build_rotation_of_alice();
+    assert!(!federation.submit_events(AGGREGATOR, vec![corrupt_event(&event, 1)]));
+
+    drop_submissions(&mut federation.simulation);
+    let duration_ms = federation.measure_revocation(1);
+    assert!(duration_ms < 30, "{duration_ms} ms");
+}
+
+#[test]
+#[should_panic(expected = "bug 93.3: the revocation took")]
+fn dishonest_aggregator_delays_no_revocation_beyond_a_second() {
+    let mut federation = BusyFederation::start();
+    drop_submissions(&mut federation.simulation);
+    let duration_ms = federation.measure_revocation(1);
+    assert!(duration_ms < 1000, "bug 93.3: the revocation took {duration_ms} ms");
+}
+
+#[test]
+#[should_panic(expected = "bug 93.3: false events are stored beyond their sender's quota")]
+fn hub_that_has_used_its_quota_has_nothing_stored_by_an_aggregator() {
+    let mut federation = BusyFederation::start();
+    let event = federation.build_rotation_of_alice();
+    let inception = query_inception(&mut federation.simulation, &federation.agents[1], 1);
+    for (length, variants) in [(64, 1..=100), (1, 101..=200)] {
+        for variant in variants {
+            let content =
+                BulletinContent::Rotations(vec![corrupt_event(&inception, variant); length]);
+            publish_bulletin(&mut federation.simulation, OTHER_HUB, AGGREGATOR, content);
+        }
+        federation.simulation.run_for(5 * SECOND);
+    }
+    let expected = get_status(&mut federation.simulation, BOB_HUB).stored_bulletin_count;
+
+    federation.submit_events(AGGREGATOR, vec![corrupt_event(&event, 1)]);
+    federation.simulation.run_for(SECOND);
+
+    let actual = get_status(&mut federation.simulation, BOB_HUB).stored_bulletin_count;
+    assert_eq!(actual, expected, "bug 93.3: false events are stored beyond their sender's quota");
 }
