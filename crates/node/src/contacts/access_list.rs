@@ -297,7 +297,8 @@ impl AccessList {
             let (start_up, sources) = self.borrow_start_up(links, identity);
             let has_all_revocations = sources.logged_lists.has_read_all_lists()
                 && (!is_restored(&context.io.store)
-                    || start_up.check_agent_groups(context, sources));
+                    || (start_up.is_overdue(context) && !sources.keys.has_unapplied_rules())
+                    || start_up.check_agent_groups(sources));
             let lists = has_all_revocations.then(|| self.keys.take_unrevoked_lists());
             let (entries, revocations) = lists.flatten().unwrap_or_default();
             self.merge_current_list(context, identity, entries);

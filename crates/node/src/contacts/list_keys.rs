@@ -15,7 +15,7 @@ use zoweave_runtime::{Store, Table};
 
 use super::access_keys::{DerivedKeys, derive_keys};
 use super::agent_list::{self, derive_agent_key};
-use super::entries::{build_revocation, has_entry, is_revocation};
+use super::entries::{build_revocation, has_entry, is_revocation, read_entry};
 use super::logged_lists::{ListContents, ListRole};
 use super::migrations::inherited_key::InheritedKey;
 use super::start_up::is_restored;
@@ -40,7 +40,7 @@ pub(super) struct ListKeys {
     lists: BTreeMap<(ListRole, Digest), AccessKey>,
     /// The former lists that the store has not revoked, with the entries that the logs have returned. A
     /// process whose data is lost may have stopped before it had copied such a list to its successor.
-    unrevoked_lists: BTreeMap<Digest, Vec<AccessEntry>>,
+    unrevoked_lists: BTreeMap<Digest, UnrevokedList>,
     /// Whether the store had no key at the start, as that of a rebuilt node.
     is_store_new: bool,
     /// Whether an agent has attached since the start.
@@ -54,6 +54,13 @@ pub(super) struct ListKeys {
     is_dirty: bool,
 }
 
+#[derive(Default)]
+struct UnrevokedList {
+    entries: Vec<AccessEntry>,
+    /// Whether one of `entries` is a rule that was later than the stored one.
+    has_later_rule: bool,
+}
+
 impl ListKeys {
     pub fn load(store: &Store) -> Self {
         let key = store.get(&KEY, &());
@@ -64,7 +71,7 @@ impl ListKeys {
             is_store_new: key.is_none(),
             key,
             unrevoked_lists: list_unrevoked(store, &former_keys)
-                .map(|list| (list, Vec::new()))
+                .map(|list| (list, UnrevokedList::default()))
                 .collect(),
             former_keys,
             agent_key: None,
@@ -96,13 +103,23 @@ impl ListKeys {
         !self.unrevoked_lists.is_empty()
     }
 
+    /// Whether a former list that no known list revokes would change a rule.
+    pub fn has_unapplied_rules(&self) -> bool {
+        self.unrevoked_lists.values().any(|list| list.has_later_rule)
+    }
+
     /// Returns the entries of a former list that apply although a thief may have written them.
     pub fn filter_former_list(&mut self, store: &Store, list: ListContents) -> Vec<AccessEntry> {
         let ListContents { id, mut entries, own_entry_count, .. } = list;
-        if let Some(kept_entries) = self.unrevoked_lists.get_mut(&id) {
+        if let Some(list) = self.unrevoked_lists.get_mut(&id) {
             // The thief of a backup has another invitation.
-            let own_entries = entries[..own_entry_count].iter();
-            kept_entries.extend(own_entries.filter(|entry| !is_revocation(entry)).cloned());
+            let own_entries = &entries[..own_entry_count];
+            list.entries.extend(own_entries.iter().filter(|entry| !is_revocation(entry)).cloned());
+            list.has_later_rule |= own_entries.iter().any(|entry| {
+                matches!(entry.change, AccessChange::Rule { .. })
+                    && read_entry(store, &entry.change)
+                        .is_none_or(|stored| stored.revision < entry.revision)
+            });
         }
         // The node may have left this list before it read it.
         let may_lack_entries = self.may_lack_entries(store);
@@ -121,7 +138,7 @@ impl ListKeys {
     pub fn take_unrevoked_lists(&mut self) -> Option<(Vec<AccessEntry>, Vec<AccessEntry>)> {
         let lists = (!self.is_dirty).then(|| std::mem::take(&mut self.unrevoked_lists))?;
         let revocations = lists.keys().copied().map(build_revocation).collect();
-        Some((lists.into_values().flatten().collect(), revocations))
+        Some((lists.into_values().flat_map(|list| list.entries).collect(), revocations))
     }
 
     pub fn is_list_revoked(&self, store: &Store) -> bool {

@@ -246,18 +246,21 @@ impl StartUp {
         }
     }
 
-    /// Whether the node knows each agent's group, or has stopped waiting for that. After a restore, only
-    /// a login shows whether an agent has moved to a group with later changes.
-    pub fn check_agent_groups(&mut self, context: &Context, sources: Sources) -> bool {
-        let is_overdue = match self.phase {
+    /// Whether [`LATE_ANSWER_TIMEOUT`] has passed.
+    pub fn is_overdue(&self, context: &Context) -> bool {
+        match self.phase {
             Phase::AwaitingLateAnswers { deadline } => deadline <= context.io.now.monotonic,
             phase => matches!(phase, Phase::AwaitingForeignGroup | Phase::Complete),
-        };
+        }
+    }
+
+    /// Whether the node knows each agent's group. After a restore, only a login shows whether an agent
+    /// has moved to a group with later changes.
+    pub fn check_agent_groups(&mut self, sources: Sources) -> bool {
         let (identity, foreign_hubs) = (sources.identity, &sources.identity.keys.foreign_hubs);
         let is_checked = |agent: &Agent| {
             let home = agent.controller.witness_group();
-            is_overdue
-                || !agent.controller.can_attach()
+            !agent.controller.can_attach()
                 || foreign_hubs.contains(&home)
                 || (agent.is_attached() && sources.has_list(home))
         };
@@ -275,7 +278,7 @@ impl StartUp {
     ) -> bool {
         let Sources { identity, keys, member_reads, .. } = sources;
         let foreign_hubs = &identity.keys.foreign_hubs;
-        self.check_agent_groups(context, sources)
+        (self.is_overdue(context) || self.check_agent_groups(sources))
             && (foreign_hubs.iter()).all(|&hub| sources.has_list(hub) || member_reads.has_read_group(context, identity, hub))
             && member_reads.find_awaited_cosigner(&context.io.store).is_none()
             // A node without a key has read no list.

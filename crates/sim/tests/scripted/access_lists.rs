@@ -520,8 +520,8 @@ fn node_that_reaches_only_its_primary_regains_a_rule_that_only_other_members_hav
     assert_eq!(list_rules(&mut simulation, 1), [BLOCK_ALL]);
 }
 
-#[test]
-fn thief_of_the_invitation_lifts_no_block_at_the_group_that_the_node_has_left() {
+/// The restored node's logins are lost for `login_delay`.
+fn is_block_retained_after_move(is_revocation_confirmed: bool, login_delay: Duration) -> bool {
     let mut simulation = Simulation::start(Options { hub_count: 16, ..Options::default() });
     let list_members = |home: usize| {
         let federation = simulation.federation();
@@ -540,7 +540,9 @@ fn thief_of_the_invitation_lifts_no_block_at_the_group_that_the_node_has_left() 
 
     // The old group does not learn that its list is revoked.
     simulation.filter_frames(FrameAction::Drop, move |sender, receiver, frame| {
-        sender == NODE && old_members.contains(&receiver) && matches!(frame, Frame::Access(_))
+        sender == NODE
+            && (old_members.contains(&receiver) || !is_revocation_confirmed)
+            && matches!(frame, Frame::Access(_))
     });
     move_agent(&mut simulation, &bob, new_home);
     simulation.rotate_agent(&bob, RotateRequest::emergency(true));
@@ -565,9 +567,23 @@ fn thief_of_the_invitation_lifts_no_block_at_the_group_that_the_node_has_left() 
     });
     erase_journal(&mut simulation);
     simulation.restore_host(NODE, &backup);
-    simulation.run_for(Duration::from_secs(1));
+    simulation.run_for(login_delay);
     simulation.clear_frame_filter();
     simulation.cut_links(NODE, HUB);
     simulation.run_for(Duration::from_secs(40));
-    assert_eq!(list_rules(&mut simulation, 1), [BLOCK_ALL]);
+    list_rules(&mut simulation, 1) == [BLOCK_ALL]
+}
+
+#[test]
+fn thief_of_the_invitation_lifts_no_block_at_the_group_that_the_node_has_left() {
+    for delay in [1, 120].map(Duration::from_secs) {
+        assert!(is_block_retained_after_move(true, delay), "login_delay={delay:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 93.4: the thief lifted the block")]
+fn thief_of_the_invitation_lifts_no_block_if_no_group_has_the_revocation() {
+    let is_retained = is_block_retained_after_move(false, Duration::from_secs(1));
+    assert!(is_retained, "bug 93.4: the thief lifted the block");
 }
