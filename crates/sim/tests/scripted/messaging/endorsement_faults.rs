@@ -185,3 +185,21 @@ fn calls_that_are_repeated_during_a_recovery_keep_their_order() {
         simulation.check_promises().unwrap();
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 93.5: the new message waits")]
+fn body_that_is_gone_delays_no_new_message_while_all_hubs_run() {
+    let (mut simulation, alice, bob) = start_holding(Holder::Mailbox);
+    let backup = simulation.take_backup(ALICE_NODE);
+    simulation.send_message(&alice, &bob, "gone");
+    simulation.run_for(WAIT_TIME);
+    simulation.stop_host(ALICE_NODE, StopKind::Kill);
+    simulation.restore_host(BOB_HUB, &Backup::default());
+    simulation.run_for(REPORT_TIME);
+    restore_node(&mut simulation, &alice, &backup);
+
+    simulation.send_message(&alice, &bob, "new");
+    resume_consumer(&mut simulation);
+
+    assert_eq!(list_handled_payloads(&simulation, 1), ["new"], "bug 93.5: the new message waits");
+}
