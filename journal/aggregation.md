@@ -27,6 +27,8 @@ Three attacks shaped the rules. An aggregator could drop submissions, which cost
 the submitter checked again after a minute, which [a review](scale-review.md#aggregation) has replaced. A submitter could have false events stored under another hub's name, which a byte rate and one version per event bound.
 That rate lets a dishonest hub place about 1.4 GiB per retention beside its own 1 GiB.
 
+Only federations of more than 129 hubs aggregate now ([93.3](bugs/93.3-hub-misuses-aggregation.md)). The runs below with 121 and 128 hubs precede that.
+
 ## Results
 
 `crates/sim/examples/rotation_storm.rs` runs the hubs' code in virtual time, in three areas with round trips of 80, 230 and 300 ms and with 1% of the pairs cut.

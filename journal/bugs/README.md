@@ -29,6 +29,7 @@ components. `scripts/check_bug_index.py --write` generates this page. The
 - [87.5](87.5-mail-waits-for-lost-sub-agent.md) Mail for a sub-agent that a restore has lost waits until it expires
 - [87.9](87.9-owner-repeats-post-to-restored-reader.md) A channel's owner can repeat a post to a restored reader
 - [89.1](89.1-agents-stay-at-lost-hub.md) Sub-agents and waiting creations stay at a lost hub
+- [93.5](93.5-missing-body-blocks-stream.md) A missing body blocks its stream's new mail for 60 s
 
 ## Partly fixed
 
@@ -83,6 +84,8 @@ components. `scripts/check_bug_index.py --write` generates this page. The
 - [70.3](70.3-late-counter-discards-later-log.md) A counter that a running node returned too late discards the log at a later restart
 - [73.5](73.5-congestion-window-holds-mail.md) A congestion window holds mail back for one node's fault
 - [87.6](87.6-sub-agents-use-up-the-share.md) Retired sub-agents use up their invitation's share for ever
+- [93.3](93.3-hub-misuses-aggregation.md) A dishonest hub misuses aggregation
+- [93.4](93.4-unconfirmed-revocation-lets-thief-lift-block.md) A thief lifts a block in a former list whose revocation the restored node does not find
 
 ## Fixed
 

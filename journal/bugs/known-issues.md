@@ -18,6 +18,7 @@ which name the cases that [no protocol can avoid](../../docs/guarantees.md#what-
 - [3.6](3.6-restore-revives-access.md) After a whole directory's restore, a revoked default token works until the node reaches its group; for keys, rules and dead letters only if that takes over 3 s. A rollback in place loses later blocks if an emergency rotation precedes that contact.
 - [34.4](34.4-token-revoked-before-upgrade-returns.md) An older directory revives a default token that 0.1 replaced, and also a revoked named token if it is restored before the upgrade.
 - [29.9](29.9-replaced-secret-starts-generation.md) After a directory's restore, the holder of a replaced secret can lift blocks if 0.2 replaced it and the upgraded node never had its secret.
+- [93.4](93.4-unconfirmed-revocation-lets-thief-lift-block.md) A thief of a node's whole directory can lift a block if the node changes its access key, no hub stores that change, and its directory is then restored.
 - [29.5](29.5-upgrade-applies-revoked-copys-rules.md) The upgrade from 0.2 applies the access rules of a revoked copy if the node's secret is off its host, or if the node is restored or recovers first.
 - [29.11](29.11-former-lists-fill-access-quota.md) About 80 emergency rotations with 100,000 rules fill the hub's quota. Later blocks then stay unconfirmed, so a directory's restore lifts them.
 - [1.8](1.8-retired-agent-returns.md) `move --without-old-hub` forks an abandoned agent's log if its node's whole directory and all former cosigners were restored to before two rotations.
@@ -91,6 +92,8 @@ which name the cases that [no protocol can avoid](../../docs/guarantees.md#what-
 - [47.1](47.1-refused-stream-saturates-link.md) With slow links and disks of a few MiB, a stuck stream can delay another by seconds, or drain at a few messages a minute.
 - [70.2](70.2-withheld-claim-blocks-reused-key.md) A restored sender's message can wait until it expires if it reuses the key of a lost one that its recipient had claimed just before a restart.
 - [72.8](72.8-small-files-exceed-quota.md) Files of up to 256 KiB that a handler does not save exceed `file_quota` for 10 minutes.
+- [93.5](93.5-missing-body-blocks-stream.md) A restored sender's new mail waits 60 s if a restore of a hub or of the recipient has erased the only body of an earlier message in its stream.
+- [93.3](93.3-hub-misuses-aggregation.md) Among more than 129 hubs, a dishonest one can delay a revocation by over a second, and have 1.4 GiB stored beyond its quota.
 - [73.5](73.5-congestion-window-holds-mail.md) Mail for hundreds of agents of a paused node delays other mail to that hub by a second.
 - [58.5](58.5-unread-tasks-block-the-read-one.md) A requester that reads its tasks one at a time stalls if one worker has more unread tasks with 1 MiB of output than its share of the inbox holds: about 8,000, or one for each 5 MiB of free disk.
 - [87.6](87.6-sub-agents-use-up-the-share.md) Retired sub-agents use their invitation's share at the hubs for ever, so a node that has created enough of them can create no agent. An agent's token can create only as many as its operator allows.

@@ -2,7 +2,7 @@
 """Prints what the rotations of other groups cost a hub, in CPU time and wake-ups, as JSON.
 
 The first ORIGIN_COUNT hubs rotate their agents. The script samples the hubs outside those groups,
-before and during the rotations.
+before and during the rotations. Only a federation of more than 129 hubs aggregates them.
 """
 
 import argparse

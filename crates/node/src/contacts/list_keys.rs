@@ -1,10 +1,10 @@
 //! The keys of the node's access lists, and their changes. docs/protocol/access-lists.md gives the rules.
 //!
 //! A restored node revokes a former list only after reading it, and applies its own invitation's entries
-//! there unless some list revokes that one. It first waits up to 30 s for its agents' logins, which can
-//! name a further group. Once an agent has attached, the node ignores unused secrets at the end of a file.
-//! A secret file that lacks the current key's secret does not return it to a former key. It writes the
-//! current list before the former ones.
+//! there unless some list revokes that one. It first waits for its agents' logins, which can name a
+//! further group: up to 30 s, or without a timeout if the list would change a rule. Once an agent has
+//! attached, the node ignores unused secrets at the end of a file. A secret file that lacks the current
+//! key's secret does not return it to a former key. It writes the current list before the former ones.
 
 use std::collections::BTreeMap;
 
