@@ -8,7 +8,7 @@ from audit.faults.restores import restore_process
 from audit.harness.federation import Agent, Federation
 from audit.harness.process import Environment
 from audit.harness.waiting import repeat_until
-from audit.workload.application import RETRIED_STATUSES
+from audit.workload.sending import send_with_retries
 
 HUB_COUNT = 6
 
@@ -25,14 +25,10 @@ class Member:
 
     async def add_post(self, text: str) -> str:
         """Return `posted` or the error's code."""
-        body = {"payload": {"text": text}, "idempotency_key": text, "retry": False}
-        async for _ in repeat_until(f"post {text} has an answer"):
-            status, response = await self.agent.node.call_api(
-                f"{self.path}/posts?wait_ms=2000", body
-            )
-            if status not in RETRIED_STATUSES:
-                break
-            body["retry"] = body["retry"] or status != 429
+        body = {"payload": {"text": text}, "idempotency_key": text}
+        status, response = await send_with_retries(
+            self.agent.node, f"{self.path}/posts?wait_ms=2000", body
+        )
         if status != 200:
             return str(response["error"]["code"])
         self.confirmed_posts.append((response["index"], self.agent.id, text))

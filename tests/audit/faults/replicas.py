@@ -5,7 +5,6 @@ import shutil
 import signal
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
-from pathlib import Path
 
 from audit.faults.context import Context
 from audit.faults.failover import OUTAGE_MODES, PARTITION_MODES, disable_hub
@@ -97,7 +96,7 @@ async def kill_all_replicas(context: Context) -> None:
     """Kill all replicas, and roll one back in place. The highest commit must win."""
     node, random = _choose_node(context), context.random
     outdated, intact = random.sample(node.replicas, 2)
-    snapshot = await _take_snapshot(outdated)
+    snapshot = await outdated.take_snapshot()
     async with _preserve_rules(context, node):
         await context.load.exchange_messages()
         await node.wait_until_synchronized()
@@ -110,7 +109,7 @@ async def kill_all_replicas(context: Context) -> None:
                 break
         await intact.stop()
         if intact in members:
-            _replace_files(outdated, snapshot)
+            outdated.replace_files(snapshot, "data")
         for replica in random.sample(node.replicas, len(node.replicas)):
             await replica.start()
             await asyncio.sleep(random.random())
@@ -157,7 +156,7 @@ async def _disable_replica(
     member, the node must wait for it, so the fault is undone before any data is lost, and repeated.
     """
     backup = await node.create_backup() if mode == "restore" else None
-    snapshot = await _take_snapshot(replica) if mode == "roll_back" else None
+    snapshot = await replica.take_snapshot() if mode == "roll_back" else None
     if backup or snapshot:
         await context.load.exchange_messages()
     async for _ in repeat_until(f"{replica.name} is disabled while the set has another member"):
@@ -167,7 +166,7 @@ async def _disable_replica(
                 if backup:
                     await replica.restore_backup(backup)
                 elif snapshot:
-                    _replace_files(replica, snapshot)
+                    replica.replace_files(snapshot, "data")
                 elif mode == "empty":
                     shutil.rmtree(replica.directory / "data")
                 yield
@@ -252,20 +251,3 @@ async def _preserve_rules(context: Context, node: ReplicatedNode) -> AsyncIterat
     yield
     await node.wait_until_synchronized()
     node.add_record("replica_rules", expected=expected, actual=await list_rules())
-
-
-async def _take_snapshot(replica: Replica) -> Path:
-    snapshot = replica.directory / "snapshot"
-    shutil.rmtree(snapshot, ignore_errors=True)
-    async with replica.keep_paused():
-        await asyncio.sleep(0.05)
-        shutil.copytree(replica.directory / "data", snapshot)
-    return snapshot
-
-
-def _replace_files(replica: Replica, snapshot: Path) -> None:
-    """Keep the data directory itself, so that the replica cannot tell the rollback from a crash."""
-    directory = replica.directory / "data"
-    for path in directory.iterdir():
-        shutil.rmtree(path) if path.is_dir() else path.unlink()
-    shutil.copytree(snapshot, directory, dirs_exist_ok=True)

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import shutil
 import signal
 import subprocess
 from collections.abc import AsyncIterator
@@ -20,6 +21,8 @@ from audit.settings import NOTICE_TTL_MS
 HISTORY_FILE = "history.jsonl"
 CLOCK_OFFSET_FILE = "clock-offset"
 DEFAULT_NOTICE_TTL_MS = 6 * 3_600_000
+
+Body = JsonObject | bytes | None
 
 
 @dataclass
@@ -106,6 +109,11 @@ class Process:
         self._log_path = self.environment.directory / f"{self.name}.log"
         self._token = ""
 
+    @property
+    def command_directory(self) -> Path:
+        """The directory that an operator's command for this process names."""
+        return self.directory
+
     def add_record(self, kind: str, started_at: float | None = None, **data: Any) -> None:
         now = get_time_ms()
         started_at = started_at or now
@@ -175,49 +183,75 @@ class Process:
         await self.environment.run_command(
             self.role, "restore", directory or self.directory, source
         )
+        self.record_restore(backup)
+
+    def record_restore(self, backup: Backup) -> None:
         self.start_generation()
         self.add_record(
             "restore",
             role=self.role,
-            source=str(source),
+            source=str(backup.directory or "--empty"),
             backup_started_at=backup.started_at,
             backup_at=backup.completed_at,
         )
 
+    async def take_snapshot(self) -> Backup:
+        """Copy `data/` and `secrets/` while the process is paused, as a volume snapshot does."""
+        started_at = get_time_ms()
+        directory = self.directory / "snapshot"
+        shutil.rmtree(directory, ignore_errors=True)
+        async with self.keep_paused():
+            await asyncio.sleep(0.05)
+            for name in ("data", "secrets"):
+                shutil.copytree(self.directory / name, directory / name)
+        return Backup(directory, started_at, get_time_ms())
+
+    def replace_files(self, snapshot: Backup, name: str) -> None:
+        """Keep the subdirectory `name` itself, so that the rollback looks like a crash."""
+        assert snapshot.directory
+        directory = self.directory / name
+        for path in directory.iterdir():
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+        shutil.copytree(snapshot.directory / name, directory, dirs_exist_ok=True)
+
     def send_request(
-        self, path: str, body: JsonObject | None = None, *, headers: dict[str, str]
+        self, path: str, body: Body = None, *, headers: dict[str, str], method: str | None = None
     ) -> AbstractAsyncContextManager[aiohttp.ClientResponse]:
-        """POST `body`, or GET without one. The caller records the result."""
+        """By default POST `body`, or GET without one. The caller records the result."""
         return self.environment.session.request(
-            "GET" if body is None else "POST",
+            method or ("GET" if body is None else "POST"),
             f"http://127.0.0.1:{self.http_port}{path}",
-            json=body,
+            json=None if isinstance(body, bytes) else body,
+            data=body if isinstance(body, bytes) else None,
             headers={"Authorization": f"Bearer {self._token}"} | headers,
         )
 
     async def call_api(
-        self, path: str, body: JsonObject | None = None, token: str | None = None
+        self, path: str, body: Body = None, token: str | None = None, method: str | None = None
     ) -> tuple[int, Any]:
-        """POST `body`, or GET without one. Return the status, 0 for no response, and the JSON."""
+        """Send a request, and record it. Return the status, 0 for no response, and the JSON."""
         started_at = get_time_ms()
         status, response = 0, None
         try:
             headers = {"Authorization": f"Bearer {token}"} if token else {}
-            async with self.send_request(path, body, headers=headers) as reply:
+            async with self.send_request(path, body, headers=headers, method=method) as reply:
                 status, text = reply.status, await reply.text()
                 response = json.loads(text) if reply.content_type == "application/json" else text
         except aiohttp.ClientError as error:
             status, response = 0, type(error).__name__
         finally:
+            body = {"size_bytes": len(body)} if isinstance(body, bytes) else body
             # A cancelled call is recorded too, since it may have taken effect.
             self.add_record(
                 "call", started_at, path=path, body=body, status=status, response=response
             )
         return status, response
 
-    async def call_until_success(self, path: str, body: JsonObject | None = None) -> Any:
+    async def call_until_success(
+        self, path: str, body: Body = None, method: str | None = None
+    ) -> Any:
         async for _ in repeat_until(f"{path} succeeds at {self.name}"):
-            status, response = await self.call_api(path, body)
+            status, response = await self.call_api(path, body, method=method)
             if status == 200:
                 return response
 

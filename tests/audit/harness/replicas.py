@@ -4,12 +4,13 @@ import asyncio
 import signal
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
+from pathlib import Path
 from random import Random
 
 import aiohttp
 
 from audit.harness.federation import FEDERATION_FILE, Federation, configure_process, create_agent
-from audit.harness.process import Backup, Environment, Process
+from audit.harness.process import Backup, Body, Environment, Process
 from audit.harness.waiting import repeat_until
 from audit.history import JsonObject
 
@@ -53,6 +54,10 @@ class ReplicatedNode(Process):
     def standbys(self) -> list[Replica]:
         return [replica for replica in self.replicas if replica is not self.active]
 
+    @property
+    def command_directory(self) -> Path:
+        return self.active.directory
+
     def start_monitors(self) -> None:
         for replica in self.replicas:
             task = asyncio.create_task(self._monitor_replica(replica))
@@ -79,7 +84,7 @@ class ReplicatedNode(Process):
 
     @asynccontextmanager
     async def send_request(
-        self, path: str, body: JsonObject | None = None, *, headers: dict[str, str]
+        self, path: str, body: Body = None, *, headers: dict[str, str], method: str | None = None
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         is_misrouted = self._random.random() < MISROUTED_SHARE
         replica = self._random.choice(self.replicas) if is_misrouted else self.active
@@ -88,7 +93,9 @@ class ReplicatedNode(Process):
             async with timeout:
                 self._open_calls.add(timeout)
                 headers = headers | self._term_header
-                async with replica.send_request(path, body, headers=headers) as response:
+                async with replica.send_request(
+                    path, body, headers=headers, method=method
+                ) as response:
                     if response.content_type != "text/event-stream":
                         await response.read()
                     self._check_term(replica, response)

@@ -1,24 +1,19 @@
 """The application of one node: it sends, consumes, works on tasks and observes the node."""
 
 import asyncio
-import itertools
 from collections.abc import Coroutine
 from random import Random
 from typing import Any
 
 from audit.harness.federation import Agent
 from audit.harness.process import Process
-from audit.harness.waiting import repeat_until
 from audit.history import JsonObject
-from audit.settings import LONG_TTL_MS, PAYLOAD_MARKER
+from audit.settings import LONG_TTL_MS
 from audit.workload.consumer import Consumer
 from audit.workload.events import follow_event_stream
+from audit.workload.sending import send_numbered_message
 
-RETRIED_STATUSES = frozenset({0, 429, 500, 503, 504})
 MAX_BATCH_SIZE = 10_000
-
-# Numbers the messages of all applications, in the order of their first send attempts.
-_message_numbers = itertools.count()
 
 
 class Application:
@@ -57,25 +52,15 @@ class Application:
     async def send_message(
         self, agent: Agent, route: str, content: JsonObject, **fields: Any
     ) -> JsonObject:
-        """POST to `route` below `agent` until the answer is definite, and track the message.
-
-        Return the response, with the `number` that identifies the message in its payload.
-        """
-        number = next(_message_numbers)
-        payload = {"json": {"marker": PAYLOAD_MARKER, "number": number, **content}}
-        body = {"payload": payload, "idempotency_key": str(number), "retry": False, **fields}
-        async for _ in repeat_until(f"{self.node.name} answers the send of message {number}"):
-            status, response = await self.node.call_api(f"{agent.path}/{route}", body)
-            if status not in RETRIED_STATUSES:
-                break
-            body["retry"] = body["retry"] or status != 429
-        if status == 200:
+        """Send as `send_numbered_message` does, and track the message."""
+        response = await send_numbered_message(agent, route, content, **fields)
+        if "error" not in response:
             key = (agent.name, response.get("message", response)["id"])
             self._sent_messages.add(key)
             self.pending_messages.add(key)
             if "queue" in fields:
                 self.named_queue_messages.add(key)
-        return {"number": number, **response}
+        return response
 
     async def send_durable_message(
         self, sender: Agent, recipient: Agent, **fields: Any

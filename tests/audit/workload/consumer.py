@@ -3,6 +3,7 @@
 import uuid
 from collections.abc import Callable
 from random import Random
+from typing import Any
 
 from audit.harness.federation import Agent
 from audit.harness.process import Process
@@ -20,9 +21,9 @@ class Consumer:
     def __init__(
         self,
         agent: Agent,
-        handler: Callable[[Agent, JsonObject], None],
+        handler: Callable[[Agent, JsonObject], None] = lambda _agent, _message: None,
         queue: str | None = None,
-        lease_ms: int = MAX_LEASE_MS,
+        **poll_options: Any,
     ) -> None:
         self._agent = agent
         self._handler = handler
@@ -32,9 +33,10 @@ class Consumer:
             "consumer": self._id,
             "agents": [agent.name],
             "queue": queue,
-            "lease_ms": lease_ms,
+            "lease_ms": MAX_LEASE_MS,
             "max_in_flight": 16,
             "wait_ms": 1000,
+            **poll_options,
         }
 
     async def consume_messages(self, random: Random) -> None:
@@ -44,7 +46,7 @@ class Consumer:
             if draw < 0.03:
                 await self._agent.node.call_api("/v1/inbox", self._poll_request)
             elif draw < 0.06:
-                await self._settle_messages("release", await self.poll_messages())
+                await self.settle_messages("release", await self.poll_messages())
             else:
                 await self.process_batch()
 
@@ -53,8 +55,8 @@ class Consumer:
         self.handle_messages(messages)
         rejected = [message for message in messages if message["payload"]["json"].get("reject")]
         accepted = [message for message in messages if message not in rejected]
-        await self._settle_messages("acknowledge", accepted)
-        await self._settle_messages("reject", rejected)
+        await self.settle_messages("acknowledge", accepted)
+        await self.settle_messages("reject", rejected)
 
     async def poll_messages(self) -> list[JsonObject]:
         response = await self._agent.node.call_until_success("/v1/inbox", self._poll_request)
@@ -66,7 +68,7 @@ class Consumer:
             self._agent.node.add_record("handled", consumer_started_at=self._started_at, **message)
             self._handler(self._agent, message)
 
-    async def _settle_messages(self, settlement: str, messages: list[JsonObject]) -> None:
+    async def settle_messages(self, settlement: str, messages: list[JsonObject]) -> None:
         await settle_messages(self._agent.node, self._id, settlement, messages)
 
 
@@ -74,7 +76,8 @@ async def settle_messages(
     node: Process, consumer_id: str, settlement: str, messages: list[JsonObject]
 ) -> None:
     """Repeat the `settlement` of each of `messages` until its status is definite."""
-    keys = [{name: message[name] for name in ("agent", "sender", "id")} for message in messages]
+    names = ("agent", "sender", "id", "restart_count")
+    keys = [{name: each[name] for name in names if name in each} for each in messages]
     while keys:
         response = await node.call_until_success(
             f"/v1/inbox/{settlement}", {"consumer": consumer_id, "messages": keys}
