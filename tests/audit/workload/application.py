@@ -7,13 +7,15 @@ from typing import Any
 
 from audit.harness.federation import Agent
 from audit.harness.process import Process
-from audit.history import JsonObject
+from audit.history import JsonObject, get_time_ms
 from audit.settings import LONG_TTL_MS
 from audit.workload.consumer import Consumer
 from audit.workload.events import follow_event_stream
 from audit.workload.sending import send_numbered_message
 
 MAX_BATCH_SIZE = 10_000
+# docs/api.md: a node keeps an expired message's record for 10 minutes. One is left for the query.
+QUERY_RETENTION_MS = 9 * 60_000
 
 
 class Application:
@@ -24,7 +26,8 @@ class Application:
         self.named_queue_messages: set[tuple[str, str]] = set()
         self.events: list[JsonObject] = []
         self.is_draining = False
-        self._sent_messages: set[tuple[str, str]] = set()
+        # For each accepted message, the time until which its node must have a record of it.
+        self._retention_ends: dict[tuple[str, str], float] = {}
         self._handled_numbers: set[int] = set()
         # For each pending task update, the agent and the message that it answers.
         self._answered_updates: dict[tuple[str, str], tuple[Agent, JsonObject]] = {}
@@ -53,10 +56,12 @@ class Application:
         self, agent: Agent, route: str, content: JsonObject, **fields: Any
     ) -> JsonObject:
         """Send as `send_numbered_message` does, and track the message."""
+        started_at = get_time_ms()
         response = await send_numbered_message(agent, route, content, **fields)
         if "error" not in response:
             key = (agent.name, response.get("message", response)["id"])
-            self._sent_messages.add(key)
+            lifetime_ms = fields.get("ttl_ms", fields.get("timeout_ms", LONG_TTL_MS))
+            self._retention_ends[key] = started_at + max(lifetime_ms, QUERY_RETENTION_MS)
             self.pending_messages.add(key)
             if "queue" in fields:
                 self.named_queue_messages.add(key)
@@ -84,7 +89,8 @@ class Application:
         return number in self._handled_numbers
 
     async def query_all_outcomes(self) -> None:
-        await self._query_outcomes(list(self._sent_messages))
+        now = get_time_ms()
+        await self._query_outcomes([key for key, end in self._retention_ends.items() if now < end])
 
     async def _continue_task(self, agent: Agent, message: JsonObject) -> None:
         """Answer the peer's update. The worker completes the task when no step remains."""
