@@ -13,7 +13,7 @@ from pathlib import Path
 from audit.checks.report import report_checks
 from audit.harness.process import HISTORY_FILE
 from audit.history import read_history
-from audit.scenario import ALL_FAULTS, SCENARIOS, Options, record_run
+from audit.scenario import ALL_FAULTS, DEFAULT_SCENARIOS, SCENARIOS, Options, record_run
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -80,7 +80,7 @@ def main() -> None:
             message_rate=arguments.rate,
             has_long_faults=arguments.long_faults,
             has_overload=arguments.overload,
-            scenarios=(arguments.scenario,) if arguments.scenario else SCENARIOS,
+            scenarios=(arguments.scenario,) if arguments.scenario else DEFAULT_SCENARIOS,
             fault_names=tuple(arguments.faults),
         )
         has_passed = run_audit(options, arguments.keep)

@@ -21,16 +21,20 @@ from audit.faults import (
     clocks,
     clones,
     corruption,
+    directories,
+    evacuation,
     failover,
     fork,
     membership,
     outages,
     replicas,
     restores,
+    senders,
     session_log,
     streams,
 )
 from audit.faults.context import Context, Fault
+from audit.features.load import create_feature_agents, generate_feature_traffic
 from audit.harness.federation import Federation
 from audit.harness.network import Network
 from audit.harness.process import DEFAULT_NOTICE_TTL_MS, HISTORY_FILE, Environment
@@ -41,11 +45,18 @@ from audit.settings import HUB_COUNT
 from audit.workload.load import Load
 from audit.workload.probes import probe_api, probe_unknown_recipient
 
-SCENARIOS = ("general", "failover", "replicas")
+DEFAULT_SCENARIOS = ("general", "failover", "replicas")
 HOME_HUB_INDEXES = (0, 1, 2, 0)
 AGENTS_PER_NODE = 3
-# Of the nodes in the `replicas` scenario.
-REPLICA_COUNTS = (2, 2, 3)
+# Each scenario's nodes, as their numbers of replicas.
+SCENARIOS = {
+    "general": (1, 1, 1, 1),
+    "failover": (1, 1, 1, 1),
+    "replicas": (2, 2, 3),
+    "features": (1, 1, 1, 1),
+    "replica-features": (2, 2, 3),
+    "evacuation": (1, 2, 1, 2),
+}
 
 LOSSLESS_FAULTS: list[Fault] = [
     outages.kill_node,
@@ -119,7 +130,30 @@ REPLICA_OUTAGES: list[Fault] = [
     replicas.kill_all_replicas,
 ]
 REPLICA_RESTORES: list[Fault] = [replicas.lose_all_replicas]
+
+# For each scenario with the features' workloads, the faults of its restore and its lossless phase.
+FEATURE_FAULTS: dict[str, tuple[list[Fault], list[Fault]]] = {
+    "features": (
+        [
+            *FAILOVER_RESTORES,
+            *EXTRA_RESTORES,
+            *[directories.roll_back_directory, senders.restore_sender_with_waiting_mail] * 2,
+        ],
+        [
+            *FAILOVER_OUTAGES,
+            *EXTRA_OUTAGES,
+            outages.kill_node,
+            outages.kill_hubs,
+            outages.terminate_process,
+            outages.pause_processes,
+            outages.partition_processes,
+        ],
+    ),
+    "replica-features": (REPLICA_RESTORES, REPLICA_OUTAGES),
+    "evacuation": ([], [evacuation.lose_home_hub]),
+}
 ALL_FAULTS = [
+    *(fault for phases in FEATURE_FAULTS.values() for faults in phases for fault in faults),
     *REPLICA_OUTAGES,
     *REPLICA_RESTORES,
     *LOSSY_FAULTS,
@@ -162,22 +196,26 @@ async def _record_scenario(name: str, options: Options, directory: Path) -> None
             environment = Environment(
                 options.binary, directory, history_file, session, Network(resources), resources
             )
-            if not is_general:
+            if name not in ("general", "evacuation"):
                 # Notices must outlast a failover on a slow host, since no backup renews them.
                 environment.notice_ttl_ms = DEFAULT_NOTICE_TTL_MS
             environment.add_record(
                 "options",
                 has_overload=options.has_overload,
-                is_partial=options.scenarios != SCENARIOS or bool(options.fault_names),
+                has_features=name in FEATURE_FAULTS,
+                is_partial=options.scenarios != DEFAULT_SCENARIOS or bool(options.fault_names),
                 notice_ttl_ms=environment.notice_ttl_ms,
                 may_lose_entries=is_general,
             )
+            federation = await _start_federation(environment, SCENARIOS[name])
+            if name in FEATURE_FAULTS:
+                return await _run_feature_scenario(federation, options, name)
             run_scenario = {
                 "general": _run_general_scenario,
                 "failover": _run_failover_scenario,
                 "replicas": _run_replicas_scenario,
             }[name]
-            await run_scenario(await _start_federation(environment, name == "replicas"), options)
+            await run_scenario(federation, options)
 
 
 async def _run_general_scenario(federation: Federation, options: Options) -> None:
@@ -242,21 +280,46 @@ async def _run_replicas_scenario(federation: Federation, options: Options) -> No
     await _stop_federation(federation)
 
 
+async def _run_feature_scenario(federation: Federation, options: Options, name: str) -> None:
+    """Add the features' workloads to the load. Inject node restores, and then outages."""
+    await create_feature_agents(federation)
+    phases = zip(("restore_phase", "lossless_phase"), FEATURE_FAULTS[name], strict=True)
+    faults_by_phase = {phase: faults for phase, faults in phases if faults}
+    async with asyncio.TaskGroup() as task_group:
+        load = Load(federation, task_group, options.seed, options.message_rate)
+        context = Context(federation, load, Random(options.seed))
+        for node in federation.nodes:
+            load.start_application(node, federation.get_agents(node))
+        for phase, faults in faults_by_phase.items():
+            started_at, duration_s = get_time_ms(), options.duration_s / len(faults_by_phase)
+            # docs/protocol/evacuation.md: sub-agents stay at a lost hub.
+            async with (
+                load.generate_traffic(emergency_share=0),
+                generate_feature_traffic(context, has_sub_agents=name != "evacuation"),
+            ):
+                await _inject_faults(context, options, faults, [], duration_s)
+            federation.environment.add_record(phase, started_at)
+        await _finish_load(context)
+    await _stop_federation(federation)
+
+
 async def _stop_federation(federation: Federation) -> None:
     for processes in (federation.nodes, federation.hubs):
         await asyncio.gather(*(process.stop(signal.SIGTERM) for process in processes))
     scan_files(federation.environment)
 
 
-async def _start_federation(environment: Environment, has_replicas: bool) -> Federation:
+async def _start_federation(
+    environment: Environment, replica_counts: tuple[int, ...]
+) -> Federation:
     federation = Federation(environment)
     await federation.start_hubs(HUB_COUNT)
-    if has_replicas:
-        for hub, replica_count in zip(federation.hubs, REPLICA_COUNTS, strict=False):
+    for hub_index, replica_count in zip(HOME_HUB_INDEXES, replica_counts, strict=False):
+        hub = federation.hubs[hub_index]
+        if replica_count > 1:
             await add_replicated_node(federation, hub, AGENTS_PER_NODE, replica_count)
-    else:
-        for hub_index in HOME_HUB_INDEXES:
-            await federation.add_node(federation.hubs[hub_index], AGENTS_PER_NODE)
+        else:
+            await federation.add_node(hub, AGENTS_PER_NODE)
     await federation.wait_until_ready()
     await asyncio.gather(*(process.create_backup() for process in federation.processes))
     return federation
@@ -296,7 +359,7 @@ async def _finish_load(context: Context) -> None:
     """Record the final alerts and key logs, and stop the applications."""
     federation, load = context.federation, context.load
     await _read_alerts(federation)
-    for agent in federation.agents:
+    for agent in federation.all_agents:
         log = await agent.node.call_until_success(f"{agent.path}/log")
         agent.node.add_record("key_log", **log)
     for node in federation.nodes:

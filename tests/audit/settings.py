@@ -1,6 +1,7 @@
 """Values that both the run and the checks depend on."""
 
 HUB_COUNT = 6
+COSIGNER_THRESHOLD = 3
 NOTICE_TTL_MS = 30_000
 MAX_CLOCK_SKEW_MS = NOTICE_TTL_MS // 6
 RECOVERY_TIMEOUT_MS = 2_000

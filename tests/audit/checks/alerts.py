@@ -4,9 +4,8 @@ from collections.abc import Iterator
 
 from audit.checks.observations import Case, Observations, get_options, group_records
 from audit.history import Record
-from audit.settings import HUB_COUNT, PROGRESS_TIMEOUT_S
+from audit.settings import COSIGNER_THRESHOLD, HUB_COUNT, PROGRESS_TIMEOUT_S
 
-COSIGNER_THRESHOLD = 3
 ROUNDS_FAILING_DELAY_MS = 60_000
 FAILOVER_DELAYS_PER_NOTICE_TTL = 24
 HUB_LOSS_DELAYS_PER_NOTICE_TTL = 3
@@ -61,7 +60,7 @@ def _is_explained(observations: Observations, alert: Record) -> bool:
             return bool(raised_at - fault_started_at >= ROUNDS_FAILING_DELAY_MS)
         case "failover":
             return _follows_hub_outage(observations, alert, FAILOVER_DELAYS_PER_NOTICE_TTL)
-        case "move_required":
+        case "move_required" | "evacuation":
             return _follows_hub_outage(observations, alert, HUB_LOSS_DELAYS_PER_NOTICE_TTL)
         case "takeover":
             return _has_own_term(observations, alert)

@@ -1,8 +1,11 @@
 """Promises about channels."""
 
+from bisect import bisect, bisect_left
 from collections.abc import Iterator
+from dataclasses import replace
+from itertools import pairwise
 
-from audit.checks.observations import Case, Observations
+from audit.checks.observations import Case, Observations, group_records, is_near_restore
 
 
 def check_channel_order(observations: Observations) -> Iterator[Case]:
@@ -21,3 +24,55 @@ def check_channel_removals(observations: Observations) -> Iterator[Case]:
     for removal in observations["channel_removal"]:
         has_no_later_post = removal["last_index"] <= removal["removal_index"]
         yield removal["result"] == "not_member" and has_no_later_post, [removal]
+
+
+def check_post_indexes(observations: Observations) -> Iterator[Case]:
+    """Each index has one post and author, for all readers and in the answer to its author."""
+    posts = [post for post in observations["channel_post"] if post["index"]]
+    groups = group_records(
+        posts + observations["channel_read"], lambda each: (each["channel"], each["index"])
+    )
+    for first, *others in groups.values():
+        for other in others:
+            yield all(first[name] == other[name] for name in ("text", "author")), [first, other]
+
+
+def check_single_reads(observations: Observations) -> Iterator[Case]:
+    """A reader with one cursor gets a post at most once, and none that was refused."""
+    refusals = group_records(
+        (post for post in observations["channel_post"] if post["error"] == "not_member"), "text"
+    )
+    groups = group_records(observations["channel_read"], lambda each: (each["agent"], each["text"]))
+    for reads in groups.values():
+        yield (
+            len(reads) == 1 and not refusals[reads[0]["text"]],
+            [*refusals[reads[0]["text"]], *reads],
+        )
+
+
+def check_post_gaps(observations: Observations) -> Iterator[Case]:
+    """No post is skipped without `follows_gap`, and a member has no gap without a restore."""
+    posts = [post for post in observations["channel_post"] if post["index"]]
+    known = group_records(posts + observations["channel_read"], "channel")
+    indexes = {name: sorted({each["index"] for each in records}) for name, records in known.items()}
+    readers = group_records(observations["channel_read"], lambda r: (r["channel"], r["agent"]))
+    for reads in readers.values():
+        for first, second in pairwise(reads):
+            ordered = indexes[first["channel"]]
+            is_next = bisect_left(ordered, second["index"]) == bisect(ordered, first["index"])
+            if not second.data.get("follows_gap"):
+                yield is_next, [first, second]
+            elif not second["is_guest"]:
+                period = replace(second, started_at=first.started_at)
+                yield is_near_restore(observations, period), [first, second]
+
+
+def check_removed_members(observations: Observations) -> Iterator[Case]:
+    """While a removal is confirmed, the member adds no post, and it never reads the others'."""
+    reads = group_records(observations["channel_read"], lambda each: (each["agent"], each["text"]))
+    posts = group_records(observations["channel_post"], "channel")
+    for period in observations["removal_period"]:
+        for post in filter(period.contains, posts[period["channel"]]):
+            guest_reads = reads[period["agent"], post["text"]]
+            has_posted = post["is_guest"] and post["index"] is not None
+            yield not (guest_reads or has_posted), [period, *guest_reads, post]

@@ -24,7 +24,17 @@ def check_keys_after_crashes(observations: Observations) -> Iterator[Case]:
 
 
 def check_recovery_causes(observations: Observations) -> Iterator[Case]:
-    """Without a clone or an emergency rotation, only a restore changes an agent's fence."""
+    """Without a clone or an emergency rotation, only a restore changes an agent's fence.
+
+    Known issue 95.2 is the exception: a delegation's revocation while its agent is not attached.
+    """
+    delegators = {(each.process, each["agent"]) for each in observations["revocation"]}
+    exempt_fences = {
+        (recovery["id"], recovery["fence"])
+        for recovery in observations["recovery"]
+        if recovery["cause"] == "detached_rotation"
+        and (recovery.process, recovery["agent"]) in delegators
+    }
     for phase in observations["restore_phase"] + observations["lossless_phase"]:
         attached = (
             agent
@@ -33,7 +43,9 @@ def check_recovery_causes(observations: Observations) -> Iterator[Case]:
         )
         for samples in group_records(attached, lambda agent: (agent.store, agent["id"])).values():
             if len(samples) > 1:
-                yield samples[0]["fence"] == samples[-1]["fence"], [samples[0], samples[-1]]
+                fences = {each["fence"] for each in samples} - {samples[0]["fence"]}
+                is_unchanged = all((samples[0]["id"], each) in exempt_fences for each in fences)
+                yield is_unchanged, [samples[0], samples[-1]]
 
 
 def check_restore_message_losses(observations: Observations) -> Iterator[Case]:

@@ -12,6 +12,7 @@ from audit.checks import (
     duplicity,
     events,
     fault_costs,
+    features,
     hub_notices,
     operations,
     recovery,
@@ -100,6 +101,35 @@ def swap_handled_messages(overload: Record) -> Record:
     return replace(overload, data=overload.data | {"handled": [second, first, *others]})
 
 
+def omit_first_chunk(transcript: Record) -> Record:
+    page = {"is_repeated": False, "is_restart": False, "lost_count": 0, "chunks": [[0, "a", 1]]}
+    return replace(transcript, data=transcript.data | {"pages": [page, *transcript["pages"]]})
+
+
+def change_reread_chunks(transcript: Record) -> Record:
+    copies = [
+        page | {"chunks": [[index, "other", number] for index, _, number in page["chunks"]]}
+        for page in transcript["pages"]
+    ]
+    return replace(transcript, data=transcript.data | {"pages": transcript["pages"] + copies})
+
+
+def handle_refused_messages(observations: Observations, case: list[Record]) -> None:
+    """Add a handler run, with the whole chain, for each send in the periods of the case's kind."""
+    for period in observations[case[-1].kind]:
+        for send in period["sends"]:
+            data = period.data | {"number": send["number"]}
+            observations["handled"].append(replace(period, ended_at=0, data=data))
+
+
+def repeat_record(observations: Observations, case: list[Record]) -> None:
+    observations[case[-1].kind].append(case[-1])
+
+
+def remove_every_second_read(observations: Observations, _: list[Record]) -> None:
+    del observations["channel_read"][::2]
+
+
 def fail_outcome(reason: str) -> Mutation:
     return set_fields(state="failed", failure={"reason": reason})
 
@@ -170,4 +200,23 @@ MUTATIONS: dict[Check, Mutation] = {
     operations.check_exit_codes: set_fields(exit_code=101),
     operations.check_damaged_stores: set_fields(exit_code=101),
     operations.check_probes: set_fields(actual=None),
+}
+
+# The checks that have cases only in a scenario with the features' workloads.
+FEATURE_MUTATIONS: dict[Check, Mutation] = {
+    features.check_transcript_continuity: edit_record(omit_first_chunk),
+    features.check_transcript_rereads: edit_record(change_reread_chunks),
+    features.check_transcript_survival: set_fields(pages=[]),
+    features.check_file_contents: set_fields(sha256="0" * 64),
+    features.check_file_outcomes: remove_records("file_receipt"),
+    features.check_blocks: handle_refused_messages,
+    features.check_revoked_tokens: set_fields(action="read", status=200),
+    features.check_valid_chains: set_fields(delegators=[]),
+    features.check_revoked_chains: handle_refused_messages,
+    features.check_endorsed_mail: remove_records("handled"),
+    features.check_evacuations: remove_records("alert"),
+    channels.check_post_indexes: set_fields(text="forged"),
+    channels.check_single_reads: repeat_record,
+    channels.check_post_gaps: remove_every_second_read,
+    channels.check_removed_members: set_fields(is_guest=True, index=1),
 }

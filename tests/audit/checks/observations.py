@@ -92,6 +92,20 @@ def list_notices(observations: Observations) -> list[Record]:
     return list(notices.values())
 
 
+def is_near_restore(observations: Observations, record: Record) -> bool:
+    """Return whether `record` overlaps the time from the restore of one of its `nodes` until the
+    end of that fault."""
+    return any(
+        restore.process in record["nodes"]
+        and restore.ended_at < record.ended_at
+        and not any(
+            fault.contains(restore) and fault.ended_at < record.started_at
+            for fault in observations["fault_period"]
+        )
+        for restore in observations["restore"]
+    )
+
+
 def get_clock_error(observations: Observations, time: float) -> int:
     """Return by how much a process's clock may differ from the audit's at `time`."""
     is_skewed = any(
@@ -118,7 +132,10 @@ def _split_call(call: Record) -> Iterator[tuple[str, JsonObject]]:
     if path.endswith("/rotations") and call["body"].get("emergency"):
         # docs/runbooks/recover-agents.md: an emergency rotation also ends `conflict`.
         yield "operator_recovery", {}
-    if (match := SEND_PATH_PATTERN.fullmatch(path)) and "json" in call["body"]["payload"]:
+    if path.endswith("/revocations"):
+        yield "revocation", {"agent": path.split("/")[3]}
+    match = SEND_PATH_PATTERN.fullmatch(path)
+    if match and call["body"] and "json" in call["body"]["payload"]:
         yield from _split_send(call, agent=match[1], route=match[2].rpartition("/")[2])
     elif call["status"] != 200:
         return
@@ -137,7 +154,7 @@ def _split_call(call: Record) -> Iterator[tuple[str, JsonObject]]:
     elif path == "/v1/evidence":
         # A hub names the identifier `agent`, and a node `id`.
         yield from (("evidence", {"id": item.get("agent")} | item) for item in response["items"])
-    elif path == "/v1/agents":
+    elif path == "/v1/agents" or path.endswith("/sub-agents"):
         yield from (("agent", item) for item in response.get("items", [response]))
     elif re.fullmatch(r"/v1/agents/[^/]+(/rotations)?", path):
         yield "agent", response

@@ -4,7 +4,7 @@ import json
 from collections import Counter, defaultdict
 
 from audit.checks.delivery import check_backpressure
-from audit.checks.mutations import MUTATIONS
+from audit.checks.mutations import FEATURE_MUTATIONS, MUTATIONS
 from audit.checks.observations import Check, Observations, extract_observations, get_options
 from audit.history import Record
 
@@ -23,11 +23,13 @@ def report_checks(histories: list[list[Record]]) -> bool:
         print("Faults:", ", ".join(f"{name} {count}" for name, count in fault_counts.items()))
         sent_count = len({send["number"] for send in run["send"]})
         print(f"Messages: {sent_count} sent, {len(run['handled'])} handled")
+    print(f"Calls: {sum(record.kind == 'call' for history in histories for record in history)}")
     print(f"{'CHECK':30} {'CASES':>7}  RESULT")
     options = get_options(runs[0])
     checks = [
         each for each in MUTATIONS if options["has_overload"] or each is not check_backpressure
     ]
+    checks += FEATURE_MUTATIONS if options["has_features"] else []
     results = [_report_check(check, runs, options["is_partial"]) for check in checks]
     return all(results)
 
@@ -55,5 +57,5 @@ def _report_check(check: Check, runs: list[Observations], is_partial: bool) -> b
 
 def _detects_mutation(check: Check, observations: Observations, case: list[Record]) -> bool:
     mutated = defaultdict(list, {kind: list(records) for kind, records in observations.items()})
-    MUTATIONS[check](mutated, case)
+    (MUTATIONS | FEATURE_MUTATIONS)[check](mutated, case)
     return not all(has_held for has_held, _ in check(mutated))

@@ -40,6 +40,7 @@ def check_task_results(observations: Observations) -> Iterator[Case]:
         for message in observations["handled"]
         if message.data.get("task") and message["task"]["role"] == "worker"
     }
+    worked_ids |= {attempt["id"] for attempt in observations["task_attempt"]}
     for samples in group_records(observations["task"], "id").values():
         completed = [task for task in samples if task["state"] == "completed"]
         yield from ((task["id"] in worked_ids, [task]) for task in completed[-1:])

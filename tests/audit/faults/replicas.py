@@ -239,11 +239,16 @@ async def _interrupt_replica(
 @asynccontextmanager
 async def _preserve_rules(context: Context, node: ReplicatedNode) -> AsyncIterator[None]:
     """Add an access rule. On exit, wait for all replicas, and record the rules again."""
-    agent = context.random.choice(context.federation.get_agents(node))
+    agents = context.federation.get_agents(node)
+    agent = context.random.choice(agents)
     unknown_sender = f"E{'A' * 11}{context.random.getrandbits(128):032x}"
 
     async def list_rules() -> list[JsonObject]:
-        return await node.list_items("/v1/access-rules")
+        # The features' workloads change the rules of their own agents meanwhile.
+        names = {each.name for each in agents}
+        return [
+            each for each in await node.list_items("/v1/access-rules") if each["agent"] in names
+        ]
 
     rule = {"agent": agent.name, "sender": unknown_sender, "access": "block"}
     await node.call_until_success("/v1/access-rules", rule)

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import shutil
+from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -80,6 +81,12 @@ class Federation:
     hubs: list[Process] = field(default_factory=list)
     home_hubs: dict[Process, Process] = field(default_factory=dict)
     agents: list[Agent] = field(default_factory=list)
+    # For each role in the features' workloads, one agent per node.
+    feature_agents: dict[str, list[Agent]] = field(default_factory=dict)
+    # Keeps a node's token commands apart from the copying of its `secrets/`.
+    secrets_locks: dict[Process, asyncio.Lock] = field(
+        default_factory=lambda: defaultdict(asyncio.Lock)
+    )
 
     @property
     def nodes(self) -> list[Process]:
@@ -88,6 +95,10 @@ class Federation:
     @property
     def processes(self) -> list[Process]:
         return self.hubs + self.nodes
+
+    @property
+    def all_agents(self) -> list[Agent]:
+        return self.agents + [agent for each in self.feature_agents.values() for agent in each]
 
     def get_agents(self, node: Process) -> list[Agent]:
         return [agent for agent in self.agents if agent.node is node]
@@ -143,7 +154,7 @@ class Federation:
                 status = await hub.call_until_success("/v1/status")
                 if all(group["is_current"] for group in status["groups"]):
                     break
-        for agent in self.agents:
+        for agent in self.all_agents:
             await agent.wait_for_state("attached")
 
     async def resolve_agent(self, agent: Agent) -> str | None:

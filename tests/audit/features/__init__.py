@@ -1,0 +1,1 @@
+"""Workloads for transcripts, files, channels, delegations and access lists."""
