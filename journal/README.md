@@ -171,6 +171,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [fleet-runs](fleet-runs.md) | What runs on separate machines found |
 | [scale-runs](scale-runs.md) | 1,000 hubs and a platform, on separate machines |
 | [independent-audit](independent-audit.md) | A black-box check, written from the docs |
+| [release-audit](release-audit.md) | The same check of release 0.4: promises, runs and findings |
 | [replaced-tests](replaced-tests.md) | An independent review of the tests that failover and the quorum log replaced |
 | [quorum-log-review](quorum-log-review.md) | An independent check of the quorum log |
 | [files-and-workers-review](files-and-workers-review.md) | An independent test of files, retries, suspended tasks and the smaller records |

@@ -62,12 +62,17 @@ impl PostVerifier {
             (runtime.services.store(), MAX_PAGE_LENGTH.min(limit + MAX_START_COUNT));
         let entries =
             log.read_entries(store, (after, last_index), max_count, TARGET_RESPONSE_BYTES);
-        let (mut page, mut previous_index, mut is_blocked) = (PostPage::default(), after, false);
-        let mut follows_gap =
-            log.get_entry(store, after).is_some_and(|stored| match &stored.entry.post {
-                Some(post) => !matches!(self.check_post(runtime, log, &stored, post), Ok(None)),
-                None => after > 1,
+        let (mut page, mut previous_index) = (PostPage::default(), after);
+        // The page also waits for the check of the post at `after`, which decides `follows_gap`.
+        let is_cursor_a_gap =
+            log.get_entry(store, after).map_or(Ok(false), |stored| match &stored.entry.post {
+                Some(post) => {
+                    self.check_post(runtime, log, &stored, post).map(|reason| reason.is_some())
+                }
+                None => Ok(after > 1),
             });
+        let mut is_blocked = is_cursor_a_gap.is_err();
+        let mut follows_gap = is_cursor_a_gap.unwrap_or_default();
         for stored in &entries {
             follows_gap |= stored.entry.previous.index != previous_index;
             previous_index = stored.entry.index;

@@ -205,6 +205,20 @@ fn routine_rotation_keeps_posts_verified_and_an_emergency_does_not() {
 }
 
 #[test]
+fn rotation_of_the_last_read_author_is_no_gap() {
+    let (mut room, owner, alice, bob) = start_room();
+    let after = room.post_text(&alice, "read").unwrap();
+    room.post_text(&owner, "unread").unwrap();
+    room.assert_texts(&bob, &["read", "unread"]);
+    room.simulation.submit_rotation(&alice, RotateRequest::default());
+    for _ in 0..500 {
+        room.simulation.run_for(Duration::from_millis(1));
+        let posts = room.read_page(&bob, after).unwrap().posts;
+        assert_eq!((list_texts(&posts), posts[0].follows_gap), (vec!["unread"], false));
+    }
+}
+
+#[test]
 fn post_of_a_retired_author_is_verified_at_the_first_contact() {
     let (mut room, _, alice, bob) = start_room();
     room.post_text(&alice, "last").unwrap();
