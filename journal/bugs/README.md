@@ -30,6 +30,7 @@ components. `scripts/check_bug_index.py --write` generates this page. The
 - [87.9](87.9-owner-repeats-post-to-restored-reader.md) A channel's owner can repeat a post to a restored reader
 - [89.1](89.1-agents-stay-at-lost-hub.md) Sub-agents and waiting creations stay at a lost hub
 - [93.5](93.5-missing-body-blocks-stream.md) A missing body blocks its stream's new mail for 60 s
+- [95.2](95.2-detached-revocation-ends-tasks.md) A delegation's revocation ends the tasks of a delegator that is not attached
 
 ## Partly fixed
 
@@ -432,3 +433,4 @@ components. `scripts/check_bug_index.py --write` generates this page. The
 - [89.2](89.2-planted-backup-is-restored.md) A backup that someone else wrote to the bucket is restored
 - [93.1](93.1-repeated-call-follows-lost-mail.md) A call that is repeated during a recovery follows later mail
 - [93.2](93.2-unknown-answers-abort-node.md) A hub's answers to a lookup abort the node
+- [95.1](95.1-channel-read-reports-false-gap.md) A channel's read reports a gap where no post is missing

@@ -51,6 +51,7 @@ which name the cases that [no protocol can avoid](../../docs/guarantees.md#what-
 
 ## Messages or tasks fail needlessly
 
+- [95.2](95.2-detached-revocation-ends-tasks.md) An agent that revokes a delegation while it is not attached, as just after its hub's crash, ends its own open tasks.
 - [87.4](87.4-former-key-ends-delegations.md) A thief of an agent's former signing key can end the delegations that the agent issued before that key.
 - [7.13](7.13-unoffered-claims-fail.md) A node's restore fails the claims of its last round trip as `outcome_unknown`, although no handler saw them.
 - [70.3](70.3-late-counter-discards-later-log.md) After a majority's restore, a running node that reconnected late can make the home hub's next restart discard the session log again.

@@ -238,6 +238,23 @@ fn revocation_needs_no_home_hub() {
 }
 
 #[test]
+#[should_panic(expected = "bug 95.2: the task has ended")]
+fn revocation_during_a_hub_crash_ends_no_task_of_the_delegator() {
+    let mut deployment = Deployment::start();
+    let Deployment { simulation, organization, bob, .. } = &mut deployment;
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    let (task, _) = simulation.open_task(organization, bob, "work");
+    simulation.run_for(SETTLE_TIME);
+    simulation.stop_host(ORGANIZATION_HUB, StopKind::Kill);
+    deployment.revoke_alice();
+    let Deployment { simulation, organization, .. } = &mut deployment;
+    simulation.start_host(ORGANIZATION_HUB);
+    simulation.run_for(SETTLE_TIME);
+    let task = simulation.get_task(organization, task, Duration::ZERO).unwrap();
+    assert!(task.reason.is_none(), "bug 95.2: the task has ended: {task:?}");
+}
+
+#[test]
 fn revocation_survives_restores_of_the_delegator_its_hub_and_the_recipient() {
     let mut deployment = Deployment::start();
     deployment.assert_alice_is_delegate();
