@@ -43,6 +43,20 @@ waited 5 s for the nodes. A node now gets 0.5 s and is then killed. Small nodes 
 With clocks 10 s apart, a hub stopped before its node, and its group went to the two late hubs as well. The hubs' delay is therefore 15 s, which costs every flow 10 s. A late node at
 a punctual hub can still cause such a failover. 0.3 has no way to forbid one.
 
+## A late primary replaced its backup
+
+The runs below had late cosigners, but no late primary with a punctual node, and the one test of that case failed in CI ([91.1](bugs/91.1-switch-replaces-late-hubs-backup.md)).
+
+| Option | Result |
+|---|---|
+| Read the log's tag from the store, and wait for a copy | Needed for any skew. It leaves the time between the last status and the stop. |
+| Also wait until a stopped backup is replaced | Not built. It provokes view changes, which can make a second late hub the backup. |
+| Suspend the hub, read its store, and resume it if it copies | Not built. It closes that gap, but holds the store in memory twice. |
+| **Also suspend each hub for the last 2 s of its delay** | Chosen. Its links stay open, so with similar clocks no view changes. The hub is then killed, and the margin for a node's clock falls from 15 to 13 s. |
+
+My first version killed the hub as soon as its status showed no copy, and lost the copy's end in one of five runs. The status of 0.3 describes writes that stay in memory for up to 1 s, and no harmless
+request waits for a sync. A hub now counts as current only if it already was 13 s before the kill and reports no stalled disk, and a copy must have ended 3 s before it.
+
 ## Results
 
 `tests/regressions/measure_upgrade.py`, with 25 hubs and 25 nodes on 8 cores of a busy machine, 100,000 idle agents at one hub, and about 100 flows. The late hubs cosign for the large one.

@@ -431,6 +431,7 @@ components. `scripts/check_bug_index.py --write` generates this page. The
 - [88.3](88.3-held-lookups-starve-first-contact.md) Held lookups starve a first contact with another agent
 - [88.4](88.4-emergency-rotation-returns-unwitnessed.md) An emergency rotation returns unwitnessed although its notice is on the way
 - [89.2](89.2-planted-backup-is-restored.md) A backup that someone else wrote to the bucket is restored
+- [91.1](91.1-switch-replaces-late-hubs-backup.md) A view change during a scheduled upgrade stops a late hub's group
 - [93.1](93.1-repeated-call-follows-lost-mail.md) A call that is repeated during a recovery follows later mail
 - [93.2](93.2-unknown-answers-abort-node.md) A hub's answers to a lookup abort the node
 - [95.1](95.1-channel-read-reports-false-gap.md) A channel's read reports a gap where no post is missing

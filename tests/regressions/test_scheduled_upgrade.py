@@ -1,6 +1,7 @@
 """`zoweave upgrade` on processes of release 0.3."""
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -26,9 +27,9 @@ from harness.upgrade import (
 from plain_a2a_agent import PlainAgent
 
 
-def start_federation(cluster, hub_count, node_count):
+def start_federation(cluster, hub_count, node_count, has_proxies=False):
     cluster.select_release("0.3")
-    hubs = cluster.start_hubs(hub_count)
+    hubs = cluster.start_hubs(hub_count, has_proxies)
     nodes = [cluster.start_node(f"node-{index}", hubs[index]) for index in range(node_count)]
     for node in nodes:
         node.create_agent("app")
@@ -99,6 +100,41 @@ def test_node_of_a_late_hub_fails_over_and_keeps_its_session_log(cluster):
     assert node.wait_for_state("app", "attached", timeout=60)["fence"] > 0
     peer.send_message("app", address, "last")
     assert node.receive_texts(60_000) == ["last"]
+
+
+def test_new_backup_of_a_late_hub_completes_its_copy_before_it_switches(cluster):
+    hubs, (node, peer), previous_binary = start_federation(cluster, 6, 2, has_proxies=True)
+    home, cosigners = hubs[0], hubs[1:]
+    # Without proxies, a stopped backup refuses the late hub's dials, and is replaced at once.
+    home.write_configuration(hubs)
+    upgrade_late([home])
+    home.wait_until_ready()
+    install_release([*cosigners, node, peer], previous_binary)
+    address = node.wait_for_state("app", "attached")["address"]
+    peer.send_message("app", address, "before")
+    assert node.receive_texts(60_000) == ["before"]
+    for process in [node, peer]:
+        set_switch_time(process, time.time())
+    wait_for_release([node, peer], "0.4")
+
+    # The backup's clock is ahead. Its successor requests the log on a link that it has dialed.
+    _, backup = cluster.get_view_hubs(home)
+    others = [hub for hub in cosigners if hub is not backup]
+    cluster.network.blocked_pairs = {(hub.name, target.name) for hub in others for target in hubs}
+    set_switch_time(backup, time.time())
+    wait_until(lambda: cluster.get_view_hubs(home)[1] in others, "the backup is replaced", 60)
+    for hub in others:
+        set_switch_time(hub, time.time())
+    pattern = "to copy a session log|for the upgrade"
+    wait_until(
+        lambda: all(re.search(pattern, hub.read_log()) for hub in others),
+        "each hub's switch has begun",
+        60,
+    )
+    cluster.unblock_paths()
+    wait_for_release(cosigners, "0.4")
+    peer.send_message("app", address, "after")
+    assert node.receive_texts(60_000) == ["after"]
 
 
 def test_hubs_that_restart_after_the_switch_still_wait_for_an_absent_one(cluster):

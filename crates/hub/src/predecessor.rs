@@ -4,14 +4,14 @@
 //! scheduled upgrade is no such start: one process has supervised the store's last writer, and has
 //! then opened that store. The knowledge exists only in its memory, so no restore brings it back.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use zoweave_protocol::{HubId, Timestamp};
 use zoweave_runtime::driver::SUSPENSION_THRESHOLD;
 
 use crate::Context;
 
-/// Each set holds groups, by their home hubs.
+/// Groups are identified by their home hubs.
 #[derive(Debug, Clone)]
 pub struct Predecessor {
     /// The hub's clock when it reported this state.
@@ -19,8 +19,9 @@ pub struct Predecessor {
     pub federation_version: u32,
     /// It had caught up on the key logs and on the votes.
     pub current_groups: BTreeSet<HubId>,
-    /// It was the backup, and had itself installed the log of the view with this number.
-    pub backup_views: BTreeSet<(HubId, u64)>,
+    /// The number of the installed view when it had first caught up on the votes. An earlier process
+    /// may have installed that view's log, but not a later view's.
+    pub first_view_numbers: BTreeMap<HubId, u64>,
 }
 
 impl Context<'_> {
@@ -28,9 +29,9 @@ impl Context<'_> {
         self.get_predecessor().is_some_and(|previous| previous.current_groups.contains(&home))
     }
 
-    pub(crate) fn is_predecessor_backup(&self, home: HubId, view_number: u64) -> bool {
-        self.get_predecessor()
-            .is_some_and(|previous| previous.backup_views.contains(&(home, view_number)))
+    pub(crate) fn has_predecessor_installed(&self, home: HubId, view_number: u64) -> bool {
+        (self.get_predecessor().and_then(|previous| previous.first_view_numbers.get(&home)))
+            .is_some_and(|&first_number| view_number > first_number)
     }
 
     /// After a longer time, this process could be a restored memory snapshot.

@@ -56,6 +56,9 @@ pub(super) struct Header {
     pub is_restored: bool,
     /// Set if no majority stores `state`. It then counts only at this hub, and only on an intact disk.
     pub sole_holder: Option<HubId>,
+    /// The view for which an earlier release had installed the complete log, or 0. It exceeds the
+    /// position's tag if that release stopped before it accepted the view.
+    pub migrated_tag: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -75,7 +78,7 @@ pub(super) struct SessionLog {
     is_trusted: bool,
     /// Whether this process has taken the log over from the running backup of an earlier release.
     /// That has every confirmed report, like the `sole_holder`.
-    pub is_live_backup: bool,
+    is_live_backup: bool,
     /// The latest view that this process has installed as its primary.
     written_tag: Option<u64>,
     /// The batches that led to the position. There are none while the log is dirty.
@@ -156,6 +159,17 @@ impl SessionLog {
 
     pub fn has_sole_holder(&self) -> bool {
         self.header.sole_holder.is_some()
+    }
+
+    pub fn migrated_tag(&self) -> u64 {
+        self.header.migrated_tag
+    }
+
+    /// Call this if the process that this one has supervised installed the log of `migrated_tag`.
+    pub fn adopt_live_log(&mut self, store: &mut Store) {
+        self.is_live_backup = true;
+        let position = Position { tag: self.header.migrated_tag, index: 0 };
+        self.set_state(store, LogState { position, is_dirty: true });
     }
 
     /// Takes the result of a check of the disk of `hub`, which is this one.

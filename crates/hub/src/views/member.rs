@@ -128,8 +128,8 @@ impl Member {
             follows_other_primary: false,
         };
         let home = member.group.home;
-        if context.is_predecessor_backup(home, member.log.position().tag) {
-            member.log.is_live_backup = true;
+        if context.has_predecessor_installed(home, member.log.migrated_tag()) {
+            member.log.adopt_live_log(&mut context.io.store);
         }
         if !context.is_predecessor_current(home) {
             member.start_catch_up(context);

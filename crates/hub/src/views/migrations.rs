@@ -65,7 +65,9 @@ pub const ASSIGN_LOG_POSITIONS: Migration = Migration {
             let position = Position { tag: view.map_or(0, |view| view.number), index: 0 };
             let (state, sole_holder) =
                 (LogState { position, is_dirty: true }, view.map(|view| view.primary));
-            store.put(&HEADERS, &home, &Header { state, is_restored: false, sole_holder });
+            let migrated_tag = view.map_or(0, |_| tag);
+            let header = Header { state, is_restored: false, sole_holder, migrated_tag };
+            store.put(&HEADERS, &home, &header);
             store.delete(&OLD_TAGS, &home);
             store.delete(&OLD_MISSING_VIEWS, &home);
         })
@@ -129,9 +131,37 @@ pub const DELETE_REMOVED_ENTRIES: Migration = Migration {
 
 #[cfg(test)]
 mod tests {
+    use zoweave_protocol::wire::view::{Trust, Votes};
     use zoweave_runtime::Store;
 
+    use super::super::log::SessionLog;
     use super::*;
+
+    #[test]
+    fn live_backup_keeps_the_log_of_a_view_that_it_has_not_accepted() {
+        let (home, backup) = (HubId::MIN, HubId::MAX);
+        let accepted = View { number: 16, primary: home, backup, group_version: 1 };
+        // The old tag, whether the log is being copied, and whether the supervised process installed it.
+        let cases = [
+            ((32, false, true), (Trust::Inherited, 32)),
+            ((16, false, true), (Trust::Inherited, 16)),
+            ((32, false, false), (Trust::Untrusted, 0)),
+            ((32, true, true), (Trust::Untrusted, 0)),
+            ((8, false, true), (Trust::Untrusted, 0)),
+        ];
+        for (case @ (tag, is_copying, is_live), expected) in cases {
+            let mut store = Store::in_memory();
+            store.put(&VOTES, &home, &Votes { accepted: Some(accepted), ..Votes::default() });
+            store.put(&OLD_TAGS, &home, &(tag, is_copying));
+            ASSIGN_LOG_POSITIONS.run_to_completion(&mut store);
+            let mut log = SessionLog::load(&store, home, u64::MAX);
+            if is_live {
+                log.adopt_live_log(&mut store);
+            }
+            log.record_disk_check(&mut store, backup, false);
+            assert_eq!((log.get_trust(), log.position().tag), expected, "{case:?}");
+        }
+    }
 
     #[test]
     fn removed_entry_of_format_3_is_deleted_with_its_charge() {

@@ -100,7 +100,7 @@ impl Survey<'_> {
             let mut answers =
                 [view.primary, view.backup].into_iter().filter_map(|hub| self.answers.get(&hub));
             answers.any(|answer| {
-                answer.trust == Trust::Inherited && answer.state.position.tag == view.number
+                answer.trust == Trust::Inherited && answer.state.position.tag >= view.number
             })
         })
     }
@@ -238,6 +238,7 @@ mod tests {
             ("below the least tag", "U2.7 U2.7 U2.7 U2.7 U2.7 U2.7", "empty"),
             ("inherited from the primary", "U0.0 I5.0 U0.0 U0.0 - -", "[1]"),
             ("inherited from the backup", "U0.0 - I5.0 U0.0 U0.0 -", "[2]"),
+            ("inherited from an unaccepted view", "U0.0 - I6.0 U0.0 U0.0 -", "[2]"),
             ("inherited from an earlier view", "U0.0 I4.0 U0.0 U0.0 U0.0 -", "wait"),
             ("inherited by another member", "U0.0 - U0.0 I5.0 U0.0 U0.0", "wait"),
             ("two members, one trusted", "R4.1 T5.7", "[1]"),

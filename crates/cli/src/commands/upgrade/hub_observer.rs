@@ -1,15 +1,28 @@
 //! Derives a [`Predecessor`] from the status of a supervised hub of release 0.3.
+//!
+//! A status can describe writes that are still in memory, and the hub is then killed. So each fact
+//! must have held for long enough to be in the store.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::Deserialize;
+use tokio::time::Instant;
 use zoweave_hub::Predecessor;
 use zoweave_protocol::{HubId, ProcessId, Timestamp, View};
 
 use crate::admin_client::AdminClient;
 
-const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+/// Hubs stop this long after the nodes, whose detaches they record. A hub that stops before its
+/// node causes a failover, perhaps to hubs that miss the switch, so this covers the clocks' skew.
+/// It also exceeds the 1 s for which 0.3 buffers a write plus the 10 s after which it reports a stall.
+pub(super) const HUB_DELAY: Duration = Duration::from_secs(13);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
+const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+/// After a copy has ended, the store needs this long to say so.
+const COPY_WRITE_DELAY: Duration = Duration::from_secs(3);
+/// A copy never ends if its source has stopped. That source has then switched, and has the log.
+const COPY_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Deserialize)]
 struct Status {
@@ -20,6 +33,21 @@ struct Status {
     federation_version: u32,
     groups: Vec<GroupStatus>,
     views: Vec<ViewStatus>,
+    is_disk_stalled: bool,
+}
+
+impl Status {
+    fn list_current_groups(&self) -> BTreeSet<HubId> {
+        let voting_groups = self.views.iter().filter(|group| group.is_voting);
+        (voting_groups.map(|group| group.home))
+            .filter(|&home| self.groups.iter().any(|group| group.home == home && group.is_current))
+            .collect()
+    }
+
+    fn list_backup_views(&self) -> Vec<View> {
+        let views = self.views.iter().filter_map(|group| group.view);
+        views.filter(|view| view.backup == self.id).collect()
+    }
 }
 
 #[derive(Deserialize)]
@@ -38,8 +66,7 @@ struct ViewStatus {
 
 pub struct HubObserver {
     client: AdminClient,
-    /// By process and group, the installed view once that process had caught up on the votes. An
-    /// earlier process may have installed that view's log, but not a later view's.
+    /// See [`Predecessor::first_view_numbers`].
     first_views: BTreeMap<(ProcessId, HubId), Option<View>>,
     has_all_first_views: bool,
     pub predecessor: Option<Predecessor>,
@@ -61,34 +88,57 @@ impl HubObserver {
         }
     }
 
+    /// Call this at the switch time. It returns when the hub must stop.
     pub(super) async fn record_final_status(&mut self) {
+        let stop_time = Instant::now() + HUB_DELAY;
         // Earlier releases lack the checks for restores that being current stands for.
-        let status = self.read_status().await.filter(|status| status.version.starts_with("0.3."));
-        self.predecessor = status.map(|status| self.build_predecessor(&status));
+        let first = self.read_status().await.filter(|status| status.version.starts_with("0.3."));
+        tokio::time::sleep_until(stop_time - COPY_WRITE_DELAY).await;
+        let last = self.wait_for_copies(stop_time).await;
+        self.predecessor =
+            first.zip(last).and_then(|(first, last)| self.build_predecessor(&first, &last));
         if self.predecessor.is_none() {
             tracing::warn!("got no status of release 0.3; this hub will catch up before it votes");
         }
     }
 
-    fn build_predecessor(&self, status: &Status) -> Predecessor {
-        let voting_groups = || status.views.iter().filter(|group| group.is_voting);
-        let current_groups: BTreeSet<_> = (voting_groups().map(|group| group.home))
-            .filter(|&home| {
-                status.groups.iter().any(|group| group.home == home && group.is_current)
-            })
-            .collect();
-        let backup_views = voting_groups().filter_map(|group| {
-            let first_view = self.first_views.get(&(status.process_id, group.home))?;
-            let view = group.view.filter(|_| group.view > *first_view && !group.is_copying)?;
-            (view.backup == status.id).then_some((group.home, view.number))
-        });
-        let Status { time, federation_version, .. } = *status;
-        Predecessor {
+    /// Returns the status at `stop_time`, or later while the hub copies a log as a new backup. The
+    /// primary may miss the switch, and this hub's copy is then the only one that its group can read.
+    async fn wait_for_copies(&self, stop_time: Instant) -> Option<Status> {
+        let (mut deadline, mut backup_views, mut is_logged) = (stop_time, None, false);
+        loop {
+            let (status, now) = (self.read_status().await, Instant::now());
+            if let Some(status) = &status {
+                let views = status.list_backup_views();
+                if backup_views.replace(views.clone()).is_some_and(|earlier| earlier != views)
+                    || status.views.iter().any(|group| group.is_copying)
+                {
+                    deadline = (now + COPY_WRITE_DELAY).min(stop_time + COPY_TIMEOUT);
+                }
+            }
+            if now >= deadline {
+                return status;
+            }
+            if now >= stop_time && !std::mem::replace(&mut is_logged, true) {
+                tracing::info!("waiting for the previous release to copy a session log");
+            }
+            tokio::time::sleep(STATUS_INTERVAL).await;
+        }
+    }
+
+    fn build_predecessor(&self, first: &Status, last: &Status) -> Option<Predecessor> {
+        let Status { process_id, time, federation_version, .. } = *last;
+        let first_view_numbers = (self.first_views.iter())
+            .filter(|((process, _), _)| *process == process_id)
+            .map(|((_, home), view)| (*home, view.map_or(0, |view| view.number)));
+        let is_unchanged =
+            (first.process_id, first.federation_version) == (process_id, federation_version);
+        (is_unchanged && !last.is_disk_stalled).then(|| Predecessor {
             time,
             federation_version,
-            current_groups,
-            backup_views: backup_views.collect(),
-        }
+            current_groups: &first.list_current_groups() & &last.list_current_groups(),
+            first_view_numbers: first_view_numbers.collect(),
+        })
     }
 
     async fn read_status(&self) -> Option<Status> {

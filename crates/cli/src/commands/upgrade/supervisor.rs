@@ -11,22 +11,21 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 use zoweave_launcher::Role;
 use zoweave_runtime::files;
 use zoweave_runtime::store::disk;
 
 use super::SNAPSHOT_DIRECTORY;
-use super::hub_observer::HubObserver;
+use super::hub_observer::{HUB_DELAY, HubObserver};
 use super::schedule::{Schedule, UpgradeDirectory};
 
 /// The clock can be stepped and the schedule replaced, so both are read again this often.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// Hubs stop this long after the nodes, whose detaches they record. A hub that stops before its
-/// node causes a failover, perhaps to hubs that miss the switch, so this covers the clocks' skew.
-const HUB_DELAY: Duration = Duration::from_secs(15);
-/// A graceful stop takes at most 11 s and a sync.
-const HUB_STOP_TIMEOUT: Duration = Duration::from_secs(15);
+/// A backup whose links close is replaced at once, and its successor could stop with half a log.
+/// A suspended one keeps its links, so no view changes until all hubs of similar clocks are suspended.
+const HUB_SUSPENSION: Duration = Duration::from_secs(2);
 /// The detaches of a large node stall a hub of 0.3. After 1 s its backup would take over for a node
 /// that is still connected, and that backup may miss the switch. A kill loses nothing.
 const NODE_STOP_TIMEOUT: Duration = Duration::from_millis(500);
@@ -44,28 +43,30 @@ pub async fn run_previous_release(
     if disk::read_format_version(data_directory)? == disk::FORMAT_VERSION {
         return upgrade.remove_schedule().map(|()| true);
     }
-    let (role, delay, stop_timeout) = match hub_observer {
-        Some(_) => (Role::Hub, HUB_DELAY, HUB_STOP_TIMEOUT),
-        None => (Role::Node, Duration::ZERO, NODE_STOP_TIMEOUT),
+    let (role, delay) = match hub_observer {
+        Some(_) => (Role::Hub, HUB_DELAY),
+        None => (Role::Node, Duration::ZERO),
     };
-    let is_due = |schedule: Schedule| {
+    let is_due = |schedule: Schedule, delay: Duration| {
         schedule.switch_time.is_some_and(|time| time <= Timestamp::now() - delay)
     };
 
-    if !is_due(schedule) {
+    if !is_due(schedule, delay) {
         let binary = upgrade.get_trusted_binary_path()?;
         let switch_time = schedule.switch_time.map(tracing::field::display);
         tracing::info!(switch_time, "running the previous release");
-        // It stops once its stdin closes, so it cannot outlive this process.
+        // It stops once its stdin closes, so it cannot outlive this process. If it is suspended
+        // then, the kernel hangs up its orphaned process group.
         let mut child = Command::new(&binary)
             .args([role.as_str(), "run", "--stop-on-stdin-close", "--"])
             .arg(server_directory)
             .stdin(Stdio::piped())
+            .process_group(0)
             .spawn()
             .map_err(files::add_context("run", &binary))?;
         let stdin = child.stdin.take();
         let wait_for_switch_time = pin!(async {
-            while !is_due(schedule) {
+            while !is_due(schedule, Duration::ZERO) {
                 if let Some(observer) = &mut hub_observer {
                     observer.record_first_views().await;
                 }
@@ -82,14 +83,19 @@ pub async fn run_previous_release(
             () = &mut stop_signal => false,
             _ = child.wait() => false,
         };
-        drop(stdin);
         if !is_switching {
+            drop(stdin);
             let status = child.wait().await?;
             ensure!(status.success(), "{} ended ({status})", binary.display());
             return Ok(false);
         }
-        tracing::info!("stopping the previous release for the upgrade");
-        wait_or_kill(child, stop_timeout).await?;
+        match role {
+            Role::Hub => suspend_and_kill(child).await?,
+            Role::Node => {
+                drop(stdin);
+                wait_or_kill(child).await?;
+            }
+        }
     }
 
     let snapshot = data_directory.join(SNAPSHOT_DIRECTORY);
@@ -100,9 +106,19 @@ pub async fn run_previous_release(
     Ok(true)
 }
 
-async fn wait_or_kill(mut child: Child, timeout: Duration) -> Result<()> {
-    if tokio::time::timeout(timeout, child.wait()).await.is_err() {
-        tracing::info!(?timeout, "the previous release is still stopping; killing it");
+/// The final status holds only if the hub takes no further step, so it gets no graceful stop.
+async fn suspend_and_kill(mut child: Child) -> Result<()> {
+    let pid = child.id().and_then(|id| Pid::from_raw(id.cast_signed()));
+    kill_process(pid.context("the previous release has ended")?, Signal::STOP)?;
+    tracing::info!("suspended the previous release for the upgrade");
+    tokio::time::sleep(HUB_SUSPENSION).await;
+    Ok(child.kill().await?)
+}
+
+async fn wait_or_kill(mut child: Child) -> Result<()> {
+    tracing::info!("stopping the previous release for the upgrade");
+    if tokio::time::timeout(NODE_STOP_TIMEOUT, child.wait()).await.is_err() {
+        tracing::info!(timeout = ?NODE_STOP_TIMEOUT, "the previous release is still stopping; killing it");
         child.kill().await?;
     }
     Ok(())
