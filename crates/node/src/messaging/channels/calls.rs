@@ -36,6 +36,8 @@ pub enum CallKind {
         rules: RuleChanges,
         probed_at: Option<Instant>,
     },
+    /// Waits until the owner's log is known to be complete, since new members read after its head.
+    AddMembers(RuleChanges),
     /// Waits until the hub has confirmed this revision of an owned channel.
     Confirm {
         revision: u64,
@@ -110,9 +112,13 @@ impl Channels {
                             return Err(ApiError::new(ErrorCode::Unavailable, message));
                         }
                         let changes = RuleChanges::from_change(runtime.services, &change)?;
-                        owner.membership.check_capacity(&changes)?;
-                        owner.change_rules(runtime, &channel.log, &changes);
-                        (CallKind::Confirm { revision: owner.revision }, wait)
+                        if change.add.is_empty() && change.add_delegators.is_empty() {
+                            owner.membership.check_capacity(&changes)?;
+                            owner.change_rules(runtime, &channel.log, &changes);
+                            (CallKind::Confirm { revision: owner.revision }, wait)
+                        } else {
+                            (CallKind::AddMembers(changes), wait)
+                        }
                     }
                     (ChannelAction::ChangeMembers(_), Role::Member(_)) => {
                         let message = format!("agent {agent:?} is not the channel's owner");
@@ -251,6 +257,19 @@ impl Call {
                 let is_post = matches!(self.kind, CallKind::Post(_));
                 let code = if is_post { ErrorCode::OutcomeUnknown } else { ErrorCode::NotFound };
                 Some(ApiError::new(code, "the agent has left the channel").into())
+            }
+            CallKind::AddMembers(_) if state == ChannelState::Joining => None,
+            CallKind::AddMembers(_) if state != ChannelState::Active => {
+                Some(build_state_error(&channel.log, state).into())
+            }
+            CallKind::AddMembers(changes) => {
+                let Role::Owner(owner) = &mut channel.role else { unreachable!("only owners add") };
+                if let Err(error) = owner.membership.check_capacity(changes) {
+                    return Some(error.into());
+                }
+                owner.change_rules(runtime, &channel.log, changes);
+                self.kind = CallKind::Confirm { revision: owner.revision };
+                None
             }
             CallKind::Confirm { revision } => {
                 let Role::Owner(owner) = &channel.role else { unreachable!("only owners confirm") };

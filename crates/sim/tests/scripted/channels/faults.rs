@@ -152,6 +152,40 @@ fn restored_owner_regains_the_log_and_does_not_readmit_a_removed_member() {
 }
 
 #[test]
+fn restored_owner_adds_no_member_before_the_posts_that_it_has_lost() {
+    for delay in [Duration::ZERO, SETTLE_TIME] {
+        let (mut room, owner, alice, bob) = start_room();
+        room.remove_member(&owner, &bob);
+        let backup = room.simulation.take_backup(OWNER_NODE);
+        room.post_text(&alice, "earlier").unwrap();
+        room.simulation.stop_host(ALICE_NODE, StopKind::Kill);
+        room.simulation.restore_host(OWNER_NODE, &backup);
+        room.simulation.run_for(delay);
+        let change = MembershipChange { add: vec![bob.address.clone()], ..Default::default() };
+        let result = room.call::<ChannelInfo>(&owner, ChannelAction::ChangeMembers(change));
+
+        room.simulation.start_host(ALICE_NODE);
+        room.simulation.run_for(SETTLE_TIME);
+        let request = CreateChannelRequest { resume: true, ..build_request(&[&alice, &bob]) };
+        room.create_channel(&owner, request).unwrap();
+        room.post_text(&alice, "later").unwrap();
+        room.assert_texts(&owner, &["earlier", "later"]);
+        room.assert_texts(&bob, &["later"]);
+        assert_eq!(result, Err(ErrorCode::InvalidState));
+    }
+}
+
+#[test]
+fn restarted_owner_adds_a_member_once_it_has_attached() {
+    let (mut room, owner, alice, bob) = start_room();
+    room.remove_member(&owner, &bob);
+    room.simulation.restart_host(OWNER_NODE, StopKind::Kill);
+    room.add_member(&owner, &bob);
+    room.post_text(&alice, "later").unwrap();
+    room.assert_texts(&bob, &["later"]);
+}
+
+#[test]
 fn post_that_only_an_absent_member_holds_is_neither_repeated_nor_replaced() {
     let (mut room, owner, alice, bob) = start_room();
     let backup = room.simulation.take_backup(OWNER_NODE);
