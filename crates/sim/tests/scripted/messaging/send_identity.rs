@@ -459,3 +459,47 @@ fn reused_key_waits_for_a_retried_dead_letter_instead_of_getting_its_reason() {
 
     assert_eq!(list_handled_payloads(&simulation, 1), ["first", "second"]);
 }
+
+/// Members without space replace other claims by watermarks than the primary, and one of them takes over.
+#[test]
+fn members_that_have_dropped_different_claims_let_no_handler_run_twice() {
+    const MESSAGE_COUNT: usize = 3000;
+    for full_hubs in [&[0, 2, 3, 4, 5][..], &[2, 3]] {
+        let (mut simulation, alice, bob) = start_pair();
+        let backup = simulation.take_backup(BOB_NODE);
+        simulation.set_consumer_mode(1, ConsumerMode::Idle);
+        let messages = send_numbered(&mut simulation, &alice, &bob, MESSAGE_COUNT);
+        simulation.run_for(5 * SECOND);
+        let full_inbox = simulation.take_backup(BOB_NODE);
+        simulation.stop_host(ALICE_NODE, StopKind::Kill);
+        full_hubs.iter().for_each(|&hub| simulation.set_disk_full(Host::Hub(hub), true));
+        simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+        simulation.run_for(10 * SECOND);
+        assert_eq!(list_handled_payloads(&simulation, 1).len(), MESSAGE_COUNT, "{full_hubs:?}");
+        full_hubs.iter().for_each(|&hub| simulation.set_disk_full(Host::Hub(hub), false));
+
+        let watermark_count = Rc::new(Cell::new(0));
+        let shared_count = watermark_count.clone();
+        simulation.set_frame_filter(move |_, _, frame| {
+            if let Frame::Session(SessionFrame::LoginReplies(_)) = frame {
+                let count = format!("{frame:?}").matches("Watermark").count();
+                shared_count.update(|sum| sum + count);
+            }
+            FrameAction::Deliver
+        });
+        for backup in [full_inbox, backup] {
+            simulation.stop_host(BOB_NODE, StopKind::Kill);
+            simulation.restore_disk(BOB_HUB, &Backup::default());
+            simulation.run_for(5 * SECOND);
+            simulation.start_host(BOB_HUB);
+            restore_node(&mut simulation, &bob, &backup);
+            simulation.run_for(10 * SECOND);
+        }
+        simulation.start_host(ALICE_NODE);
+        messages.iter().for_each(|message| _ = simulation.wait_for_outcome(*message));
+
+        assert!(watermark_count.get() > 0, "{full_hubs:?}");
+        assert_eq!(list_handled_payloads(&simulation, 1).len(), MESSAGE_COUNT, "{full_hubs:?}");
+        simulation.check_promises().unwrap();
+    }
+}
