@@ -21,4 +21,4 @@ The count stops at zero. The cosigners' log has pinned the agent by then, so the
 
 ## Tests
 
-`new_hub_that_denies_an_agent_only_delays_a_first_contact_by_its_old_address` in `crates/sim/tests/scripted/identity/evacuations.rs`.
+`new_hub_that_denies_an_agent_only_delays_a_first_contact_by_its_old_address` in `crates/sim/tests/scripted/identity/evacuation_faults.rs`.

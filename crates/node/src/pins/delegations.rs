@@ -200,12 +200,18 @@ impl Pins {
         let (agent, peer) = (link.delegator, self.get_peer(context, link.delegator));
         let tip = peer.map_or(link.tip, |peer| peer.tip);
         let mut hubs = peer.map(|peer| peer.home).into_iter().chain([link.home_hub]);
-        match hubs.find(|&hub| context.federation.get_hub(hub).is_some()) {
-            Some(home) => {
-                classify_wait(self.fetch_renewal(context, ExpectedNotice { agent, tip, home }))
-            }
-            None => DelegationError::InactiveDelegator { delegator: agent }.into(),
+        if let Some(home) = hubs.find(|&hub| context.federation.get_hub(hub).is_some()) {
+            return classify_wait(self.fetch_renewal(context, ExpectedNotice { agent, tip, home }));
         }
+        // The delegator may have left that hub since it signed the link.
+        if peer.is_none() && context.federation.is_removed(link.home_hub) {
+            match self.search_agent(context, agent, link.home_hub) {
+                Some(true) => return ChainError::Pending,
+                None => return ChainError::Stalled,
+                Some(false) => {}
+            }
+        }
+        DelegationError::InactiveDelegator { delegator: agent }.into()
     }
 
     /// Fetches the notice for a delegator's new tip before the next message needs it.

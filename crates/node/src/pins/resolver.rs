@@ -16,6 +16,7 @@ use zoweave_protocol::wire::lookup::{
 };
 use zoweave_protocol::{AgentId, HubId, Instant, KeyEvent, Notice, Tip};
 use zoweave_runtime::scheduling::Job;
+use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 use zoweave_runtime::{LinkId, RequestId, Timers};
 
 use super::commands::Report;
@@ -32,6 +33,8 @@ const COSIGNER_QUERY_DELAY: Duration = Duration::from_millis(400);
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a failed lookup is reported instead of repeated.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(1);
+/// In queries. A search asks every hub, and any peer can name an agent of a removed one.
+const SEARCH_RATE: Rate = Rate { tokens_per_second: 100, burst_tokens: 4096 };
 const RESULT_CACHE_CAPACITY: usize = 16_384;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -95,6 +98,7 @@ pub(super) struct Resolver {
     next_tag: u64,
     /// When each lookup last failed.
     failures: Cache<LookupKey, Instant>,
+    search_bucket: TokenBucket,
     /// The results of [`LookupKind::Renewal`].
     pub renewed_notices: Cache<AgentId, Notice>,
 }
@@ -201,6 +205,22 @@ impl Pins {
 
     pub(super) fn fetch_notice(&mut self, context: &Context, agent: AgentId, home: HubId) -> bool {
         self.start_lookup_unless_failed(context, (agent, select_notice_lookup(context, home)), home)
+    }
+
+    /// Asks every hub for an unpinned `agent`, which a peer has named with `removed_hub`. Returns false if
+    /// all have just answered `Unknown`, and `None` beyond [`SEARCH_RATE`].
+    pub(super) fn search_agent(
+        &mut self,
+        context: &Context,
+        agent: AgentId,
+        removed_hub: HubId,
+    ) -> Option<bool> {
+        let (key, now) = ((agent, LookupKind::Search), context.io.now.monotonic);
+        let query_count = (context.federation.hubs().len() as u64).min(SEARCH_RATE.burst_tokens);
+        let is_admitted = self.resolver.lookups.contains_key(&key)
+            || self.resolver.has_failed(context, key)
+            || self.resolver.search_bucket.try_take(SEARCH_RATE, now, query_count);
+        is_admitted.then(|| self.start_lookup_unless_failed(context, key, removed_hub))
     }
 
     pub(super) fn fetch_renewal(&mut self, context: &Context, expected: ExpectedNotice) -> bool {
@@ -631,6 +651,7 @@ impl Default for Resolver {
             windows: QueryWindows::default(),
             next_tag: 0,
             failures: Cache::new(RESULT_CACHE_CAPACITY),
+            search_bucket: TokenBucket::default(),
             renewed_notices: Cache::new(RESULT_CACHE_CAPACITY),
         }
     }

@@ -23,6 +23,9 @@ impl Pins {
         (agent, hub_hint): (AgentId, HubId),
         tip: Tip,
     ) -> Result<PublicKey, SignerError> {
+        if context.federation.is_removed(hub_hint) && self.get_peer(context, agent).is_none() {
+            self.search_agent(context, agent, hub_hint);
+        }
         let hub_hint = context.federation.get_hub(hub_hint).map(|hub| hub.id);
         match self.resolve_peer(context, agent, hub_hint) {
             Resolution::Ready(_) | Resolution::Failed(ResolveError::Retired) => {}

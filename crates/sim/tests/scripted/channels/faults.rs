@@ -8,6 +8,7 @@ use zoweave_protocol::{EnvelopeKind, Frame};
 use zoweave_sim::{Backup, FrameAction};
 
 use super::*;
+use crate::identity::moves::{move_agent, remove_first_hub};
 
 fn resume_channel(room: &mut Room, owner: &Agent, members: &[&Agent]) {
     let request = CreateChannelRequest {
@@ -242,4 +243,21 @@ fn unconfirmed_entry_is_published_neither_before_nor_after_a_recovery() {
     for reader in [&owner, &bob] {
         room.assert_texts(reader, &["confirmed", "resumed"]);
     }
+}
+
+#[test]
+fn new_member_verifies_a_post_whose_author_has_left_a_removed_hub() {
+    let options = Options { node_hubs: vec![1, 0, 2, 4], ..build_options() };
+    let (mut room, owner, alice, _) = start_room_with(Simulation::start(options), |request| {
+        request.history = ChannelHistory::All
+    });
+    room.post_text(&alice, "earlier").unwrap();
+    move_agent(&mut room.simulation, &alice, 3);
+    remove_first_hub(&mut room.simulation);
+    let carol = room.simulation.create_agent(3, "carol");
+    room.add_member(&owner, &carol);
+
+    room.call::<ChannelInfo>(&carol, ChannelAction::Join).unwrap();
+
+    room.assert_texts(&carol, &["earlier"]);
 }

@@ -1,11 +1,8 @@
 //! Nodes that leave a lost or replaced home hub by themselves. `alice` is on node 0, whose fallback is hub 3.
 
-use std::collections::BTreeMap;
-
 use zoweave_protocol::federation::FederationChange;
 use zoweave_protocol::settings::SettingOverrides;
-use zoweave_protocol::wire::lookup::{AnswerStatus, QueryMode};
-use zoweave_protocol::wire::{LookupFrame, RegisterFrame};
+use zoweave_protocol::wire::RegisterFrame;
 use zoweave_protocol::{HubDescriptor, Settings};
 use zoweave_sim::MessageRequest;
 
@@ -13,12 +10,12 @@ use super::moves::{move_agent, remove_first_hub};
 use super::*;
 use crate::federation_changes::publish_change;
 
-const NOTICE_TTL: Duration = Duration::from_secs(240);
+pub(super) const NOTICE_TTL: Duration = Duration::from_secs(240);
 /// By this time after the loss of their hub, the agents have moved.
-const MOVE_DEADLINE: Duration = Duration::from_secs(135);
+pub(super) const MOVE_DEADLINE: Duration = Duration::from_secs(135);
 const STANDBY: usize = 3;
 
-fn create_simulation(hub_count: usize) -> Simulation {
+pub(super) fn create_simulation(hub_count: usize) -> Simulation {
     let overrides = SettingOverrides { notice_ttl: Some(NOTICE_TTL), ..Default::default() };
     let settings = Settings::new(overrides).unwrap();
     let mut simulation = Simulation::new(Options { hub_count, settings, ..Options::default() });
@@ -26,7 +23,7 @@ fn create_simulation(hub_count: usize) -> Simulation {
     simulation
 }
 
-fn start_agents(mut simulation: Simulation) -> (Simulation, Agent, Agent) {
+pub(super) fn start_agents(mut simulation: Simulation) -> (Simulation, Agent, Agent) {
     simulation.start_stopped_hosts();
     simulation.wait_for_replicas();
     let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
@@ -35,7 +32,7 @@ fn start_agents(mut simulation: Simulation) -> (Simulation, Agent, Agent) {
     (simulation, alice, bob)
 }
 
-fn start_with_fallback() -> (Simulation, Agent, Agent) {
+pub(super) fn start_with_fallback() -> (Simulation, Agent, Agent) {
     start_agents(create_simulation(6))
 }
 
@@ -45,13 +42,13 @@ fn start_with_standby() -> (Simulation, Agent, Agent) {
     start_agents(simulation)
 }
 
-fn set_fallback_hubs(simulation: &mut Simulation, hubs: &[usize]) {
+pub(super) fn set_fallback_hubs(simulation: &mut Simulation, hubs: &[usize]) {
     let invitations = hubs.iter().map(|&hub| simulation.create_invitation(hub)).collect();
     simulation.keyring(0).set_fallback_invitations(invitations);
 }
 
 #[track_caller]
-fn assert_attached_at(simulation: &mut Simulation, agent: &Agent, hub: &str) {
+pub(super) fn assert_attached_at(simulation: &mut Simulation, agent: &Agent, hub: &str) {
     let info = simulation.get_agent_info(agent);
     assert_eq!((info.state, info.address), (AgentState::Attached, Address::new(agent.id, hub)));
 }
@@ -231,42 +228,6 @@ fn old_address_works_after_the_group_has_lost_its_primary() {
         simulation.run_for(3 * SECOND);
     }
     assert_first_contact_works(&mut simulation, &alice);
-}
-
-/// Each cosigner of the old group then names the new hub, which is so asked several times.
-#[test]
-fn new_hub_that_denies_an_agent_only_delays_a_first_contact_by_its_old_address() {
-    let (mut simulation, alice, _) = start_with_fallback();
-    simulation.stop_host(HUB, StopKind::PowerLoss);
-    simulation.run_for(MOVE_DEADLINE);
-    let carol = simulation.create_agent(2, "carol");
-    let (old_home, mut false_statuses) = (simulation.hub_id(0), BTreeMap::new());
-    simulation.set_frame_filter(move |sender, receiver, frame| {
-        match (sender, receiver, frame) {
-            (Host::Node(2), _, Frame::Lookup(LookupFrame::Query(queries))) => false_statuses
-                .extend(queries.iter().filter_map(|query| match query.mode {
-                    QueryMode::Log { .. } => None,
-                    _ if query.home == old_home => Some((query.tag, AnswerStatus::Unreachable)),
-                    _ => Some((query.tag, AnswerStatus::Unknown)),
-                })),
-            (_, Host::Node(2), Frame::Lookup(LookupFrame::Answer(answers))) => {
-                for answer in answers {
-                    if let Some(status) = false_statuses.remove(&answer.tag) {
-                        (answer.events, answer.status) = (Vec::new(), status);
-                    }
-                }
-            }
-            _ => {}
-        }
-        FrameAction::Deliver
-    });
-    let message = simulation.send_message(&carol, &alice, "hello");
-    simulation.run_for(20 * SECOND);
-    simulation.resolve_agent(2, &alice);
-    assert_eq!(simulation.get_result(message), None);
-
-    simulation.clear_frame_filter();
-    simulation.assert_delivered(message);
 }
 
 #[test]

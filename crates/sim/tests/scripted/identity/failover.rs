@@ -33,7 +33,7 @@ fn assert_no_rotation(simulation: &mut Simulation, agents: [&Agent; 2]) {
     assert_eq!(agents.map(|agent| simulation.get_agent_info(agent).tip.sequence_number), [0, 0]);
 }
 
-fn find_acting_primary(simulation: &mut Simulation) -> Option<Host> {
+pub(super) fn find_acting_primary(simulation: &mut Simulation) -> Option<Host> {
     let name = simulation.get_node_status(0).acting_primary?;
     simulation.federation().hubs().iter().position(|hub| hub.name == name).map(Host::Hub)
 }

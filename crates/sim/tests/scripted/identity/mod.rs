@@ -5,6 +5,7 @@ mod clones;
 mod commands;
 mod discovery;
 mod enrollments;
+mod evacuation_faults;
 mod evacuations;
 mod extra_links;
 mod failover;

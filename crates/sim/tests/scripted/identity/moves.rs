@@ -39,7 +39,7 @@ pub(crate) fn move_agent(simulation: &mut Simulation, agent: &Agent, hub: usize)
     info
 }
 
-pub(super) fn remove_first_hub(simulation: &mut Simulation) {
+pub(crate) fn remove_first_hub(simulation: &mut Simulation) {
     let base = simulation.federation().file().clone();
     let removal = FederationChange::RemoveHubs(vec!["hub0".into()]);
     let departure = publish_change(simulation, 3, &base, removal.clone());
