@@ -137,19 +137,16 @@ FEATURE_FAULTS: dict[str, tuple[list[Fault], list[Fault]]] = {
         [
             *FAILOVER_RESTORES,
             *EXTRA_RESTORES,
-            *[directories.roll_back_directory, senders.restore_sender_with_waiting_mail] * 2,
+            *2 * [directories.roll_back_directory, directories.roll_back_node_with_hubs],
+            *2 * [senders.restore_sender_with_waiting_mail],
         ],
         [
             *FAILOVER_OUTAGES,
             *EXTRA_OUTAGES,
-            outages.kill_node,
-            outages.kill_hubs,
-            outages.terminate_process,
-            outages.pause_processes,
-            outages.partition_processes,
+            *LOSSLESS_FAULTS,
         ],
     ),
-    "replica-features": (REPLICA_RESTORES, REPLICA_OUTAGES),
+    "replica-features": (REPLICA_RESTORES, [*REPLICA_OUTAGES, replicas.replace_replica]),
     "evacuation": ([], [evacuation.lose_home_hub]),
 }
 ALL_FAULTS = [

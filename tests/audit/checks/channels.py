@@ -7,6 +7,9 @@ from itertools import pairwise
 
 from audit.checks.observations import Case, Observations, group_records, is_near_restore
 
+# docs/protocol/channels.md: a read waits this long for an author, whose post is then unverified.
+AUTHOR_TIMEOUT_MS = 10_000
+
 
 def check_channel_order(observations: Observations) -> Iterator[Case]:
     """All read one order, with every confirmed post once, at its index and by its author."""
@@ -51,7 +54,10 @@ def check_single_reads(observations: Observations) -> Iterator[Case]:
 
 
 def check_post_gaps(observations: Observations) -> Iterator[Case]:
-    """No post is skipped without `follows_gap`, and a member has no gap without a restore."""
+    """No post is skipped without `follows_gap`, which has a cause.
+
+    For a permanent member, that is the owner's restore or a wait for an author's key log.
+    """
     posts = [post for post in observations["channel_post"] if post["index"]]
     known = group_records(posts + observations["channel_read"], "channel")
     indexes = {name: sorted({each["index"] for each in records}) for name, records in known.items()}
@@ -64,7 +70,8 @@ def check_post_gaps(observations: Observations) -> Iterator[Case]:
                 yield is_next, [first, second]
             elif not second["is_guest"]:
                 period = replace(second, started_at=first.started_at)
-                yield is_near_restore(observations, period), [first, second]
+                has_waited = second.ended_at - first.started_at >= AUTHOR_TIMEOUT_MS
+                yield has_waited or is_near_restore(observations, period), [first, second]
 
 
 def check_removed_members(observations: Observations) -> Iterator[Case]:

@@ -1,9 +1,9 @@
-"""Restores of a node's whole directory, `secrets/` included."""
+"""Rollbacks to a snapshot of a directory, which no `restore` command marks."""
 
 import asyncio
 
 from audit.faults.context import Context
-from audit.faults.restores import restore_process
+from audit.faults.restores import confirm_keys_on_request, restore_process
 
 
 async def roll_back_directory(context: Context) -> None:
@@ -28,3 +28,29 @@ async def roll_back_directory(context: Context) -> None:
         await asyncio.gather(node.start(), restore_process(hub, hub_backup))
     else:
         await node.start()
+
+
+async def roll_back_node_with_hubs(context: Context) -> None:
+    """Restore a node and up to three hubs at once, or roll back their `data/` in place."""
+    federation, random = context.federation, context.random
+    node = random.choice(federation.nodes)
+    processes = [node, *random.sample(federation.hubs, random.choice((1, 2, 3, 3)))]
+    in_place = [process for process in processes if random.random() < 0.7]
+    async with federation.secrets_locks[node]:
+        backups = await asyncio.gather(
+            *(
+                each.take_snapshot() if each in in_place else each.create_backup()
+                for each in processes
+            )
+        )
+    await asyncio.sleep(random.uniform(0, 3))
+    await asyncio.gather(*map(context.load.deliver_message, federation.get_agents(node)))
+    await asyncio.gather(*(process.stop() for process in processes))
+    for process, backup in zip(processes, backups, strict=True):
+        if process in in_place:
+            process.replace_files(backup, "data")
+            process.record_restore(backup)
+        else:
+            await process.restore_backup(backup)
+    await asyncio.gather(*(process.start() for process in processes))
+    await confirm_keys_on_request(node)

@@ -115,6 +115,28 @@ async def kill_all_replicas(context: Context) -> None:
             await asyncio.sleep(random.random())
 
 
+async def replace_replica(context: Context) -> None:
+    """Lose the machine of the last of three replicas, remove it, and add a new one in its place."""
+    node = _choose_node(context, replica_count=3)
+    lost = node.replicas[-1]
+    async with _preserve_rules(context, node):
+        async for _ in repeat_until(f"{node.name} continues without {lost.name}"):
+            await node.wait_until_synchronized()
+            node.add_record("replica_outage", mode="kill", replica=lost.name)
+            await lost.stop()
+            if await _wait_for_exclusion(node, lost):
+                break
+            await lost.start()
+        await context.load.exchange_messages()
+        async with context.federation.secrets_locks[node]:
+            await node.environment.run_command(
+                "node", "replica", "remove", node.command_directory, lost.name
+            )
+            shutil.rmtree(lost.directory)
+            lost.backups.clear()
+            await node.add_standby(lost, context.federation.hubs)
+
+
 async def lose_all_replicas(context: Context) -> None:
     """Lose every store, and promote a replica that has a backup. That counts as a restore."""
     node, random = _choose_node(context), context.random

@@ -11,11 +11,29 @@ from audit.harness.waiting import repeat_until
 from audit.history import get_time_ms
 from audit.workload.probes import probe_lookup_in_restored_group
 
+# Exceeds the key events of one agent that only restored hubs can have stored.
+LOST_ROTATION_BOUND = 20
+
 
 async def restore_process(process: Process, backup: Backup) -> None:
     await process.stop()
     await process.restore_backup(backup)
     await process.start()
+
+
+async def confirm_keys_on_request(node: Process) -> None:
+    """Wait until all agents are attached. Follow docs/runbooks/restore.md if one asks for that."""
+    async for _ in repeat_until(f"the agents of {node.name} are attached"):
+        agents = await node.list_items("/v1/agents")
+        if any("--lost-rotations" in agent.get("wait_reason", "") for agent in agents):
+            node.add_record("key_confirmation", hub=agents[0]["address"].partition("@")[2])
+            await node.environment.run_command(
+                *("agent", "recover", "--all", "--node", node.directory),
+                *("--lost-rotations", str(LOST_ROTATION_BOUND)),
+                check=False,
+            )
+        elif agents and all(agent["state"] == "attached" for agent in agents):
+            return
 
 
 async def restore_node(context: Context) -> None:
@@ -98,6 +116,7 @@ async def overlap_faults(context: Context) -> None:
         for process in processes
     ]
     await asyncio.gather(partition_processes(context), *disruptions)
+    await asyncio.gather(*map(confirm_keys_on_request, federation.nodes))
 
 
 async def _restore_together(hubs: list[Process], random: Random) -> None:

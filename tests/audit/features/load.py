@@ -6,7 +6,7 @@ from contextlib import asynccontextmanager
 from random import Random
 
 from audit.faults.context import Context
-from audit.features import access, channels, delegations, files, transcripts
+from audit.features import access, cancellations, channels, delegations, files, transcripts
 from audit.features.base import Workload
 from audit.harness.federation import Federation, create_agent
 
@@ -31,7 +31,7 @@ async def create_feature_agents(federation: Federation) -> None:
 async def generate_feature_traffic(context: Context, has_sub_agents: bool) -> AsyncIterator[None]:
     """Generate load within the context. On exit, wait until each job has finished its step."""
     workload = Workload(context.federation, Random(context.random.random()), has_sub_agents)
-    for feature in (transcripts, files, access, delegations, channels):
+    for feature in (transcripts, files, access, delegations, channels, cancellations):
         feature.add_jobs(workload)
     workload.generators.append(_rotate_agents(context, workload))
     async with asyncio.TaskGroup() as task_group:

@@ -26,6 +26,9 @@ class Replica(Process):
     status_path = STATUS_PATH
     needs_store = False
 
+    async def configure(self, hubs: list[Process]) -> None:
+        await configure_process(self, hubs, f'replica_listen = "127.0.0.1:{self.link_port}"')
+
     async def read_status(self) -> JsonObject:
         """Return an empty object if the replica does not answer. The call is not recorded."""
         with suppress(aiohttp.ClientError, TimeoutError):
@@ -74,6 +77,21 @@ class ReplicatedNode(Process):
                 for replica, status in zip(self.replicas, statuses, strict=True)
             ):
                 break
+
+    async def add_standby(self, standby: Replica, hubs: list[Process], *options: str) -> None:
+        await self.environment.run_command(
+            *("node", "replica", "add", self.command_directory, standby.directory),
+            *("--name", standby.name, "--address", await self.start_proxy(standby), *options),
+        )
+        await standby.configure(hubs)
+        await standby.start()
+
+    async def start_proxy(self, replica: Replica) -> str:
+        """All others dial the returned address. With two replicas, the source is thus exact."""
+        source, network = self.replicas[self.replicas.index(replica) - 1], self.environment.network
+        return (
+            f"127.0.0.1:{await network.start_proxy(source.name, replica.name, replica.link_port)}"
+        )
 
     async def stop(self, stop_signal: signal.Signals = signal.SIGKILL) -> None:
         for replica in [*self.standbys, self.active]:
@@ -137,32 +155,17 @@ async def add_replicated_node(
     environment = federation.environment
     node = ReplicatedNode(environment, f"node-{len(federation.nodes)}", replica_count)
     first, *standbys = node.replicas
-
-    async def configure_replica(replica: Replica) -> None:
-        listen = f'replica_listen = "127.0.0.1:{replica.link_port}"'
-        await configure_process(replica, federation.hubs, listen)
-
-    async def start_proxy(replica: Replica) -> str:
-        # All others dial one address. With two replicas, the source is therefore exact.
-        source = node.replicas[node.replicas.index(replica) - 1]
-        port = await environment.network.start_proxy(source.name, replica.name, replica.link_port)
-        return f"127.0.0.1:{port}"
-
     await environment.run_command(
         *("node", "init", first.directory, "--federation", FEDERATION_FILE),
         *("--invitation-file", await federation.create_invitation(home_hub)),
     )
-    await configure_replica(first)
+    await first.configure(federation.hubs)
     await first.start()
-    own_address = ["--own-address", await start_proxy(first)]
-    for standby in standbys:
-        await environment.run_command(
-            *("node", "replica", "add", first.directory, standby.directory),
-            *("--name", standby.name, "--address", await start_proxy(standby)),
-            *(own_address if standby is standbys[0] else []),
-        )
-        await configure_replica(standby)
-        await standby.start()
+    await node.add_standby(
+        standbys[0], federation.hubs, "--own-address", await node.start_proxy(first)
+    )
+    for standby in standbys[1:]:
+        await node.add_standby(standby, federation.hubs)
     node.start_monitors()
     federation.home_hubs[node] = home_hub
     for _ in range(agent_count):
