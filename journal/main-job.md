@@ -5,6 +5,7 @@
 1. Does `hub-outage.toml` reach the network's limit once majorities are near and a confirmation takes one sync? One machine cannot say: 40 hubs and 700 nodes
    saturate it, and they share one disk. The smallest setup that answers it is the deployment itself, 40 machines with 2 cores in three areas.
 2. Is the remaining tail the machine that runs hub 0 and its 27 nodes, or the protocol? The same run with 8 cores for that one machine answers it.
+3. Do those answers hold for the release, in three runs that alternate with 0.3, and do the brief's three scenarios pass on that deployment? The last runs predate resumed sessions, the machine thread and the congestion windows.
 
 ## Method
 
