@@ -19,10 +19,11 @@ use crate::access_pages::{
     MemberCopy, Page, compute_page_index, derive_key_range, derive_page_key, scan_retained_entries,
 };
 use crate::access_relay::{AccessRelay, PageRequest};
+use crate::event::BatchIndex;
 use crate::limits::Limit;
 use crate::links::LinkRole;
 use crate::lookup::Limiter;
-use crate::views::{BatchIndex, RecordKind, Views, measure_value};
+use crate::views::{RecordKind, Views, measure_value};
 use crate::{Context, Event};
 
 /// An answer to `ReadPage` ends once it has this many entries.

@@ -1,106 +1,20 @@
 //! The state and services that all components of a hub share.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
+use std::collections::VecDeque;
 
-use zoweave_protocol::wire::{Capabilities, LinkError};
-use zoweave_protocol::{
-    AgentId, AlertKind, Federation, HubId, InvitationId, ProcessId, Settings, SigningKey,
-};
+use zoweave_protocol::wire::LinkError;
+use zoweave_protocol::{AgentId, AlertKind, Federation, HubId, ProcessId};
 use zoweave_runtime::alerts::AlertLog;
 use zoweave_runtime::federation::load_latest_federation;
 use zoweave_runtime::machine::{Io, LinkId};
 
-use crate::broadcast::ROTATION_QUOTA_BYTES;
 use crate::clocks::PeerClocks;
-use crate::health::HEALTH_CHECK_INTERVAL;
 use crate::invitation_policies::InvitationPolicies;
 use crate::limits::LimitState;
 use crate::links::Links;
+use crate::measurements::Measurements;
 use crate::primaries::Primaries;
-use crate::relay::Quotas;
-use crate::sessions::SessionLimits;
-use crate::status::Measurements;
-use crate::{Event, Predecessor, Reply};
-
-/// What a hub's state machine is started with. None of it comes from the data directory.
-#[derive(Debug, Clone)]
-pub struct HubConfig {
-    pub key: SigningKey,
-    /// The version on disk at start. [`Context::federation`] is the version in force.
-    pub federation: Federation,
-    /// The versions that `federation` replaced on disk, in descending order.
-    pub archived_federations: Vec<Federation>,
-    pub settings: Settings,
-    /// Addresses to dial instead of the federation file's, by hub name.
-    pub peer_addresses: BTreeMap<String, String>,
-    pub session_limits: SessionLimits,
-    pub revoked_invitations: BTreeSet<InvitationId>,
-    /// Whether the operator has drained the hub.
-    pub is_drained: bool,
-    pub quotas: Quotas,
-    /// What this hub forwards for any one hub and its nodes. 0 refuses all tunnels.
-    pub tunnel_bytes_per_second: u64,
-    pub max_tunnel_count: usize,
-    /// How many links to other hubs stay open while they are idle.
-    pub warm_link_count: usize,
-    /// How many hubs must ask for an agent to make it popular. With fewer, a listed agent would reveal
-    /// one hub's contact, so only simulations lower it.
-    pub popular_requester_count: usize,
-    /// Rotations go to an aggregator while this many groups have some within a second. Only
-    /// simulations lower it.
-    pub busy_group_count: usize,
-    /// A smaller federation has no aggregator, whom a dishonest hub could misuse. Only simulations
-    /// lower it.
-    pub min_aggregating_hub_count: usize,
-    /// The stored rotations per origin. Cosigners rely on all hubs having the same value, so it is
-    /// not a setting; only simulations lower it.
-    pub rotation_quota_bytes: u64,
-    /// How often an idle hub tests its cosigners with an empty round, and assesses its health. Only
-    /// simulations, which run for days, raise it.
-    pub health_check_interval: Duration,
-    /// The data directory's creation time since the Unix epoch, if its file system records one.
-    pub directory_created_at: Option<Duration>,
-    /// What the process announces. Only simulations of other releases change it.
-    pub capabilities: Capabilities,
-    /// Set if this process has just stopped the previous release on the same store.
-    pub predecessor: Option<Predecessor>,
-}
-
-impl HubConfig {
-    /// A quarter of a gigabit link.
-    pub const DEFAULT_TUNNEL_BYTES_PER_SECOND: u64 = 32 << 20;
-    /// The five cosigners of a group can then carry 8,000 of its nodes.
-    pub const MAX_TUNNEL_COUNT: usize = 4096;
-    /// Bounds what idle links cost in a federation of any size; see journal/round-trips.md.
-    pub const DEFAULT_WARM_LINK_COUNT: usize = 128;
-
-    /// Returns a configuration with default settings and limits.
-    pub fn new(key: SigningKey, federation: Federation) -> Self {
-        Self {
-            key,
-            federation,
-            archived_federations: Vec::new(),
-            settings: Settings::default(),
-            peer_addresses: BTreeMap::new(),
-            session_limits: SessionLimits::default(),
-            revoked_invitations: BTreeSet::new(),
-            is_drained: false,
-            quotas: Quotas::default(),
-            tunnel_bytes_per_second: Self::DEFAULT_TUNNEL_BYTES_PER_SECOND,
-            max_tunnel_count: Self::MAX_TUNNEL_COUNT,
-            warm_link_count: Self::DEFAULT_WARM_LINK_COUNT,
-            popular_requester_count: 3,
-            busy_group_count: 16,
-            min_aggregating_hub_count: 130,
-            rotation_quota_bytes: ROTATION_QUOTA_BYTES,
-            health_check_interval: HEALTH_CHECK_INTERVAL,
-            directory_created_at: None,
-            capabilities: Capabilities::SUPPORTED,
-            predecessor: None,
-        }
-    }
-}
+use crate::{Event, HubConfig, Reply};
 
 /// A component's view of the hub during one call.
 pub struct Context<'a> {

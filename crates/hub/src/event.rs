@@ -6,8 +6,19 @@ use zoweave_protocol::wire::group::GroupView;
 use zoweave_protocol::{AgentId, Attachment, HubId, InvitationId, Notice, ProcessId, Tip};
 use zoweave_runtime::machine::LinkId;
 
-use crate::views::BatchIndex;
-use crate::witness::LogSource;
+/// Increases for as long as a process stays a group's primary.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BatchIndex(pub(crate) u64);
+
+/// How new events reached the witness.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum LogSource {
+    /// Through `Witness::merge_logs`.
+    Local,
+    Round,
+    /// Through catch-up or background reconciliation. The events may be arbitrarily old.
+    CatchUp,
+}
 
 #[derive(Debug, Clone)]
 #[expect(clippy::large_enum_variant, reason = "a box would cost an allocation per witnessed agent")]

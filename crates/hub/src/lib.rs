@@ -8,6 +8,7 @@ mod access_relay;
 pub mod broadcast;
 mod clocks;
 pub mod command;
+mod config;
 mod context;
 mod directory;
 mod event;
@@ -15,10 +16,13 @@ mod federation;
 pub mod health;
 pub mod inspection;
 mod invitation_policies;
+#[cfg(test)]
+mod layer_tests;
 pub mod limits;
 mod links;
 mod lookup;
 mod machine;
+mod measurements;
 mod migrations;
 mod predecessor;
 mod primaries;
@@ -33,11 +37,10 @@ mod views;
 mod witness;
 
 pub use command::{Command, Reply};
-pub use context::HubConfig;
+pub use config::{HubConfig, Quotas, SessionLimits};
 pub use machine::Hub;
 pub use migrations::MIGRATIONS;
 pub use predecessor::Predecessor;
-pub use sessions::SessionLimits;
 pub use store_owner::read_store_owner;
 pub use views::{
     StoredHead, ViewStatus, read_log_claims, read_log_heads, read_log_states, read_rollback_counter,

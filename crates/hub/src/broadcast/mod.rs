@@ -37,7 +37,6 @@ use self::archive::Archive;
 use self::arrivals::Arrivals;
 use self::overlay::Overlay;
 use self::publisher::Publisher;
-pub(crate) use self::quota::ROTATION_QUOTA_BYTES;
 use self::reconciler::Reconciler;
 use self::shares::Shares;
 use self::watchers::Watchers;

@@ -19,7 +19,8 @@ use zoweave_runtime::{Table, Timers};
 
 use super::quota::BULLETIN_OVERHEAD_BYTES;
 use super::{Broadcast, Route};
-use crate::witness::{LogSource, Witness};
+use crate::event::LogSource;
+use crate::witness::Witness;
 use crate::{Context, table_ids};
 
 /// The least time between two bulletins, for a rotation that is not routine. The first one after a

@@ -2,9 +2,6 @@
 
 use zoweave_protocol::bulletin::BulletinId;
 
-/// Per origin and retention period. An honest origin uses at most half, which is over a million
-/// rotations.
-pub(crate) const ROTATION_QUOTA_BYTES: u64 = 1 << 30;
 /// The quota for evidence, per origin and for ever, is the rotation quota divided by this. One
 /// invitation's share then holds tens of thousands of forks, or two of the longest possible log.
 const EVIDENCE_QUOTA_DIVISOR: u64 = 4;

@@ -332,7 +332,7 @@ mod tests {
     use zoweave_protocol::{KeyState, RotationSecret, Statement};
 
     use super::*;
-    use crate::broadcast::quota::ROTATION_QUOTA_BYTES;
+    use crate::config::ROTATION_QUOTA_BYTES;
 
     /// Lets `account_count` accounts of the hub's own group flood one after another, and returns
     /// how many rotations each publishes.

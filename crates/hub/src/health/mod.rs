@@ -15,7 +15,7 @@ use zoweave_protocol::{AlertKind, Federation, HubId};
 
 pub(crate) use self::assessment::Assessor;
 pub(crate) use self::duplicates::DuplicateDetector;
-pub(crate) use self::monitor::{HEALTH_CHECK_INTERVAL, HealthMonitor};
+pub(crate) use self::monitor::HealthMonitor;
 pub(crate) use self::node_restores::NodeRestoreAlerts;
 pub use self::quorum::assess_quorum;
 

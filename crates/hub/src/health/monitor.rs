@@ -9,9 +9,6 @@ use zoweave_protocol::{AlertKind, HubId, Instant};
 use super::{Finding, Severity};
 use crate::{Context, Event};
 
-/// The default of `HubConfig::health_check_interval`. A check costs the group six signatures and no
-/// write.
-pub(crate) const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// The first disconnection can be the close of an idle link. The second is a failed dial.
 const UNREACHABLE_DISCONNECT_COUNT: u32 = 2;
 

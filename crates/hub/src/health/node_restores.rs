@@ -8,7 +8,8 @@ use zoweave_protocol::{
     AgentId, AlertKind, HubId, Instant, InvitationId, KeyEvent, RotationReason,
 };
 
-use crate::witness::{LogSource, Witness};
+use crate::event::LogSource;
+use crate::witness::Witness;
 use crate::{Context, Event};
 
 /// A restore rotates every agent of the node, and raises one alert.

@@ -17,8 +17,9 @@ use zoweave_runtime::{LinkId, Timers};
 
 use self::probes::ProbeState;
 use self::requests::{HeldReply, Request};
+use crate::event::BatchIndex;
 use crate::sessions::Sessions;
-use crate::views::{BatchIndex, Views};
+use crate::views::Views;
 use crate::{Context, Event};
 
 /// A signature check or a batch costs about as much as this many reads.

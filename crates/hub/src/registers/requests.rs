@@ -7,8 +7,9 @@ use zoweave_runtime::LinkId;
 
 use super::{RegisterKey, Registers, derive_record_key, read_register};
 use crate::Context;
+use crate::event::BatchIndex;
 use crate::limits::Limit;
-use crate::views::{BatchIndex, RecordKind, Views, measure_value};
+use crate::views::{RecordKind, Views, measure_value};
 
 /// About 1,300 registers.
 const MAX_INVITATION_BYTES: u64 = 1 << 20;

@@ -34,7 +34,7 @@ use zoweave_runtime::{LinkId, Timers};
 use self::backlog::{EnvelopeSummary, Position};
 use self::barriers::Barriers;
 use self::queue::{Destination, QueueId};
-pub use self::quota::{BacklogUsage, Quotas, Usage};
+pub use self::quota::{BacklogUsage, Usage};
 use self::removed_hubs::RemovedHubs;
 use self::replies::Replies;
 use self::restarts::RestartNotifier;

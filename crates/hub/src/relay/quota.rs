@@ -14,7 +14,7 @@ use zoweave_runtime::store::{self, Account, AccountKind, AdmissionError};
 use super::Relay;
 use super::backlog::EnvelopeSummary;
 use super::queue::Destination;
-use crate::Context;
+use crate::{Context, Quotas};
 
 const RELAY: AccountKind = AccountKind("relay");
 const SOURCE_HUB: AccountKind = AccountKind("source hub");
@@ -30,40 +30,6 @@ const INDIRECT_COPIES: AccountKind = AccountKind("indirect copies");
 const INDIRECT_SOURCE: AccountKind = AccountKind("indirect source");
 
 const MAILBOXES_PER_PAGE: usize = 1024;
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Quotas {
-    pub sender_messages: u64,
-    pub sender_bytes: ByteSize,
-    /// Applies separately to the envelopes from a peer hub and to those for it.
-    pub peer_messages: u64,
-    pub peer_bytes: ByteSize,
-    pub mailbox_messages: u64,
-    pub mailbox_bytes: ByteSize,
-    /// The key logs of each group that the hub cosigns for, unless more than that is free.
-    pub group_bytes: ByteSize,
-}
-
-impl Quotas {
-    /// What an agent or a key event counts towards `group_bytes`.
-    pub(crate) const GROUP_ROW_BYTES: u64 = 512;
-}
-
-impl Default for Quotas {
-    /// One sender can queue a million 1 KiB messages for an offline recipient.
-    fn default() -> Self {
-        Self {
-            sender_messages: 1_500_000,
-            sender_bytes: ByteSize::gib(4),
-            peer_messages: 3_000_000,
-            peer_bytes: ByteSize::gib(8),
-            mailbox_messages: 4_500_000,
-            mailbox_bytes: ByteSize::gib(12),
-            group_bytes: ByteSize::gib(1),
-        }
-    }
-}
 
 pub(super) fn check_quotas(
     context: &Context,

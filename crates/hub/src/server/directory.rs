@@ -13,8 +13,8 @@ use zoweave_runtime::federation::load_archived_versions;
 use zoweave_runtime::files;
 
 use crate::HubConfig;
-use crate::relay::Quotas;
-use crate::sessions::SessionLimits;
+use crate::Quotas;
+use crate::SessionLimits;
 
 const KEY_FILE: &str = "hub.key";
 const ADMIN_TOKEN_FILE: &str = "admin.token";

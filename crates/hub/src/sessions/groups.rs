@@ -14,7 +14,8 @@ use super::idle_logins::IdleGrants;
 use super::reports::BatchWaiter;
 use super::{Sessions, Timer};
 use crate::Context;
-use crate::views::{BatchIndex, Views};
+use crate::event::BatchIndex;
+use crate::views::Views;
 
 /// Leaves a graceful stop a second to have the last reports confirmed if no member takes over.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);

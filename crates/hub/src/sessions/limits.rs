@@ -1,19 +1,16 @@
 //! Bounds what the holder of one invitation can make the hub store and queue.
 
-use std::num::{NonZeroU64, NonZeroUsize};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use serde::{Deserialize, Serialize};
 use zoweave_protocol::collections::{Cache, HashMap};
 use zoweave_protocol::wire::LinkError;
 use zoweave_protocol::wire::session::LoginRefusal;
 use zoweave_protocol::{AgentId, HubId, Instant, InvitationId};
-use zoweave_runtime::descriptors::DescriptorBudget;
 use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 
-use crate::Context;
 use crate::limits::Limit;
+use crate::{Context, SessionLimits};
 
 /// The most unanswered logins and events of one invitation, at about 500 bytes each. It is over
 /// twice what the 100,000 agents of the largest hub need when all rotate at once.
@@ -25,63 +22,6 @@ const EMERGENCY_RATE: Rate = Rate { tokens_per_second: 1, burst_tokens: 10 * EME
 const EMERGENCY_COST: u64 = 60;
 /// An agent that drops out of the cache gets a full allowance again.
 const EMERGENCY_BUCKET_CAPACITY: usize = 65_536;
-
-/// Limits per invitation.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct SessionLimits {
-    /// New agents, including those that move in.
-    pub agents_per_second: NonZeroU64,
-    pub agent_burst: u64,
-    pub rotations_per_second: NonZeroU64,
-    pub rotation_burst: u64,
-    /// Reads for watch lists, agent listings and searches, at about 1 µs each.
-    pub reads_per_second: NonZeroU64,
-    pub read_burst: u64,
-    /// Open links.
-    pub links: NonZeroUsize,
-}
-
-/// The bursts create a hub's 100,000 agents, and rotate them, more than twice without a delay.
-/// Half of the read burst covers the watch lists of 8 million pins, and the rate is a tenth of a
-/// core. 8,000 links can be replaced three times before the first of them time out.
-impl Default for SessionLimits {
-    fn default() -> Self {
-        Self {
-            agents_per_second: const { NonZeroU64::new(10).unwrap() },
-            agent_burst: 250_000,
-            rotations_per_second: const { NonZeroU64::new(100).unwrap() },
-            rotation_burst: 1_000_000,
-            reads_per_second: const { NonZeroU64::new(100_000).unwrap() },
-            read_burst: 20_000_000,
-            links: const { NonZeroUsize::new(32_768).unwrap() },
-        }
-    }
-}
-
-impl SessionLimits {
-    /// Leaves an eighth of the hub's links to its peers and to the other invitations.
-    #[must_use]
-    pub fn limit_to_descriptors(self, budget: DescriptorBudget) -> Self {
-        let max_links = NonZeroUsize::new(budget.link_count / 8 * 7);
-        Self { links: max_links.map_or(self.links, |max_links| max_links.min(self.links)), ..self }
-    }
-
-    pub(crate) fn read_rate(self) -> Rate {
-        Rate { tokens_per_second: self.reads_per_second.get(), burst_tokens: self.read_burst }
-    }
-
-    fn creation_rate(self) -> Rate {
-        Rate { tokens_per_second: self.agents_per_second.get(), burst_tokens: self.agent_burst }
-    }
-
-    pub(crate) fn rotation_rate(self) -> Rate {
-        Rate {
-            tokens_per_second: self.rotations_per_second.get(),
-            burst_tokens: self.rotation_burst,
-        }
-    }
-}
 
 pub(super) struct Limiter {
     /// Only the hub's operator can add a key, by issuing an invitation.

@@ -42,7 +42,6 @@ use self::epochs::{Session, SessionState};
 use self::groups::GroupSessions;
 use self::intake::PendingLogin;
 use self::limits::Limiter;
-pub use self::limits::SessionLimits;
 use self::login_grants::LoginGrants;
 use self::nodes::{Admission, NodeLink};
 use self::registrations::ListRequest;

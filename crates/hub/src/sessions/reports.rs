@@ -10,7 +10,8 @@ use zoweave_runtime::scheduling::{Cost, Job};
 use super::Sessions;
 use super::intake::PendingLogin;
 use crate::Context;
-use crate::views::{BatchIndex, Views};
+use crate::event::BatchIndex;
+use crate::views::Views;
 
 pub(super) const CONFIRMATION: Job = Job("confirmed batches");
 

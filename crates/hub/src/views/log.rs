@@ -24,8 +24,8 @@ use zoweave_runtime::{Io, Store, Table};
 use super::heads::{Head, HeadIndex, ScanCursor, hash_summary};
 use super::recent_batches::RecentBatches;
 use super::records::{RECORDS, RecordIndex};
+use crate::Quotas;
 use crate::access_pages::{is_page_key, retain_entries};
-use crate::relay::Quotas;
 use crate::{Context, Reply, table_ids};
 
 pub(super) const LOG_JOB: Job = Job("session log");

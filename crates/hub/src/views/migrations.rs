@@ -14,7 +14,7 @@ use super::log::{
     CLAIMS, ClaimKey, ClaimRow, HEADERS, HEADS, Header, build_account, measure_claims,
 };
 use super::voter::VOTES;
-use crate::relay::Quotas;
+use crate::Quotas;
 use crate::table_ids;
 
 /// The number of the view for which the log was installed, and whether its copy was incomplete.

@@ -11,8 +11,8 @@ use zoweave_protocol::wire::feed::{LogRecord, Position};
 use zoweave_protocol::{Digest, HubId, InvitationId};
 use zoweave_runtime::{Store, Table};
 
+use crate::Quotas;
 use crate::access_pages::is_page_key;
-use crate::relay::Quotas;
 use crate::table_ids;
 
 pub(super) const RECORDS: Table<(HubId, Digest), LogRecord> = Table::new(table_ids::LOG_RECORDS);

@@ -20,6 +20,7 @@ use super::records::{RecordKind, RecordUsage, measure_value};
 use super::requests::Purpose;
 use super::rollback_guard::RollbackGuard;
 use super::subscribers::{Source, Subscriber};
+use crate::event::BatchIndex;
 use crate::{Context, Event};
 
 /// How long a report for which nothing waits may wait to share a batch.
@@ -34,10 +35,6 @@ const FREQUENT_OVERDUE_COUNT: f32 = 4.0;
 const OVERDUE_COUNT_DECAY: f32 = 63.0 / 64.0;
 /// Between requests to a member that has no feed.
 const REMINDER_INTERVAL: Duration = Duration::from_millis(500);
-
-/// Increases for as long as a process stays a group's primary.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct BatchIndex(u64);
 
 /// Exists from the start of a view, and outlasts the view changes in which the process succeeds itself.
 pub(super) struct Primary {

@@ -10,10 +10,10 @@ use zoweave_protocol::wire::group::{GroupReply, GroupRequest};
 use zoweave_protocol::{AgentId, Group, HubId, Instant};
 use zoweave_runtime::scheduling::{Cost, Job};
 
-use super::LogSource;
 use super::frames::{REQUEST_TIMEOUT, send_request};
 use super::replica::{Replica, UpdateBatch};
 use crate::Context;
+use crate::event::LogSource;
 
 /// Bounds the outstanding requests to one peer for one purpose: two for each open round.
 const MAX_REQUEST_COUNT: usize = 256;

@@ -73,16 +73,6 @@ pub struct Witness {
     stop: Option<GracefulStop>,
 }
 
-/// How new events reached the witness.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum LogSource {
-    /// Through [`Witness::merge_logs`].
-    Local,
-    Round,
-    /// Through catch-up or background reconciliation. The events may be arbitrarily old.
-    CatchUp,
-}
-
 struct GracefulStop {
     deadline: Instant,
     idle_at: Instant,

@@ -5,7 +5,7 @@ use std::mem::discriminant;
 use std::rc::Rc;
 use std::time::Duration;
 
-use zoweave_hub::relay::Quotas;
+use zoweave_hub::Quotas;
 use zoweave_protocol::limits::MAX_ENVELOPE_BYTES;
 use zoweave_protocol::wire::relay::{Credit, Refusal, RelayFrame, Transfer, TransferAnswer};
 use zoweave_protocol::{

@@ -33,11 +33,12 @@ use self::home::Home;
 use self::notices::Notices;
 use self::progress::RoundProgress;
 use self::rounds::{NO_EVENTS, Rounds};
+use super::WitnessStatus;
 use super::budget::PROPOSING;
 use super::catch_up::Quorum;
 use super::frames::Requester;
 use super::replica::{AgentEntry, LogChanges, Replica};
-use super::{LogSource, WitnessStatus};
+use crate::event::LogSource;
 use crate::{Context, Event};
 
 /// After a catch-up, the agents that were created during the hub's absence have this long to log in

@@ -10,7 +10,8 @@ use zoweave_protocol::{AgentId, AgentRecord, Attachment, Tip, codec};
 use zoweave_runtime::Store;
 
 use super::{AgentEntry, LogChange, MOVED_AGENTS, Replica, UpdateBatch};
-use crate::witness::{LogSource, evidence};
+use crate::event::LogSource;
+use crate::witness::evidence;
 use crate::{Context, Event};
 
 /// Over its quota, a replica still takes this many events beyond an agent's last attach: a routine

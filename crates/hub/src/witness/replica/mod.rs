@@ -43,8 +43,8 @@ pub use self::registrations::{
     read_registrations,
 };
 pub(super) use self::updates::UpdateBatch;
-use super::LogSource;
-use crate::relay::Quotas;
+use crate::Quotas;
+use crate::event::LogSource;
 use crate::{Context, table_ids};
 
 /// A short local name for a group, which prefixes the keys of its rows.

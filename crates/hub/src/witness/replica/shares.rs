@@ -11,8 +11,8 @@ use zoweave_runtime::store::{Account, AccountKind};
 use zoweave_runtime::{Store, Table};
 
 use super::{AgentEntry, IncomingLog, Replica};
+use crate::Quotas;
 use crate::limits::Limit;
-use crate::relay::Quotas;
 use crate::{Context, table_ids};
 
 const ALLOWANCE_PERIOD: Duration = Duration::from_hours(24);

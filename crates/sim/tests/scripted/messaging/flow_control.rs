@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use zoweave_hub::relay::Quotas;
+use zoweave_hub::Quotas;
 use zoweave_node::command::IdentityCommand;
 use zoweave_protocol::MessageId;
 use zoweave_protocol::wire::SessionFrame;

@@ -1,9 +1,12 @@
 //! The hub's state machine: routes inputs and events to its components.
 
+mod status;
+
 use zoweave_protocol::wire::{BroadcastFrame, LookupFrame};
 use zoweave_protocol::{Frame, Instant};
 use zoweave_runtime::machine::{Input, Io, LinkId, Machine, RequestId};
 
+use self::status::describe_peers;
 use crate::access_lists::AccessLists;
 use crate::broadcast::Broadcast;
 use crate::context::SharedState;
@@ -15,7 +18,7 @@ use crate::lookup::Lookup;
 use crate::registers::Registers;
 use crate::relay::{Relay, Routes};
 use crate::sessions::Sessions;
-use crate::status::{HubStatus, describe_peers};
+use crate::status::HubStatus;
 use crate::views::Views;
 use crate::witness::{Witness, WitnessStatus};
 use crate::{Command, Context, Event, HubConfig, Reply};
