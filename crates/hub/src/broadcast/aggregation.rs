@@ -7,7 +7,7 @@
 //!
 //! A busy hub dials the next three aggregators ahead of time, and takes the next minute's if the link to
 //! this one is closed or stalled. It submits no rotation that has another version. An aggregator declines
-//! outside its turn, the minute before and the grace period, in a federation of under 16 hubs, while it is
+//! outside its turn, the minute before and the grace period, in a federation of under 130 hubs, while it is
 //! not synchronized, beyond its quota, and if it holds another version.
 
 use std::time::Duration;
