@@ -17,7 +17,7 @@ use zoweave_protocol::wire::lane::{Lane, PerLane};
 use zoweave_protocol::wire::relay::{
     CUT_THROUGH_TIMEOUT, Probe, Transfer, TransferAck, TransferAnswer, WINDOW_BYTES,
 };
-use zoweave_protocol::{Envelope, EnvelopeKey, EnvelopeKind, Instant};
+use zoweave_protocol::{Envelope, EnvelopeKey, Instant};
 use zoweave_runtime::flow_control::{SendWindow, Unanswered};
 use zoweave_runtime::{Io, LinkId};
 
@@ -307,7 +307,7 @@ impl Arrival {
     }
 
     pub fn is_receipt(&self) -> bool {
-        self.envelope().header.kind == EnvelopeKind::Receipt
+        self.transfer.is_receipt()
     }
 }
 

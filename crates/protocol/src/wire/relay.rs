@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use super::lane::PerLane;
 use super::split_by_size;
-use crate::{AgentId, Envelope, EnvelopeHeader, EnvelopeKey, HubId, ProcessId, Timestamp};
+use crate::{
+    AgentId, Envelope, EnvelopeHeader, EnvelopeKey, EnvelopeKind, HubId, ProcessId, Timestamp,
+};
 
 /// Sustains 100 MB/s on a link with a round trip of 300 ms.
 pub const WINDOW_BYTES: usize = 32 << 20;
@@ -65,10 +67,17 @@ pub enum RelayFrame {
 
 impl RelayFrame {
     /// Returns the bulk and then the background transfers, in frames of about the target batch size.
+    /// The bulk lane's receipts get frames of their own, which a busy receiver handles first.
     pub fn batch_transfers(transfers: PerLane<Vec<Transfer>>) -> impl Iterator<Item = Self> {
-        let [_, bulk, background] = (transfers.0)
+        let [_, mut others, background] = transfers.0;
+        let receipts = others.extract_if(.., |transfer| transfer.is_receipt()).collect();
+        let [receipts, others, background] = [receipts, others, background]
             .map(|transfers| split_by_size(transfers, |transfer| transfer.envelope.size_bytes()));
-        bulk.map(Self::Transfer).chain(background.map(Self::BackgroundTransfer))
+        (receipts.chain(others).map(Self::Transfer)).chain(background.map(Self::BackgroundTransfer))
+    }
+
+    pub fn has_only_receipts(&self) -> bool {
+        matches!(self, Self::Transfer(transfers) if transfers.iter().all(Transfer::is_receipt))
     }
 
     pub fn batch_probes(probes: Vec<Probe>) -> impl Iterator<Item = Self> {
@@ -132,6 +141,10 @@ pub struct Redirect {
 }
 
 impl Transfer {
+    pub fn is_receipt(&self) -> bool {
+        self.envelope.header.kind == EnvelopeKind::Receipt
+    }
+
     /// Returns a transfer for the unnamed queue that asks for a prompt answer.
     pub fn new(tag: u64, envelope: Envelope) -> Self {
         Self {

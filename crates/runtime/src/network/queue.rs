@@ -17,6 +17,10 @@ use crate::scheduling::FairQueue;
 const MAX_CONTROL_BYTES_PER_STEP: usize = 4 << 20;
 /// About 600 small envelopes, which a node opens in tens of milliseconds.
 const MAX_BULK_BYTES_PER_STEP: usize = 1 << 20;
+/// A receipt is smaller than its message, so a step takes more receipts than it can cause.
+const MAX_RECEIPT_BYTES_PER_STEP: usize = MAX_BULK_BYTES_PER_STEP;
+/// An owner's turn ends after this much, so that its share does not depend on the size of its frames.
+const TURN_BYTES: usize = 64 << 10;
 /// About 300 key events, whose signatures take at most 30 ms.
 const MAX_THROTTLED_BYTES_PER_STEP: usize = 128 << 10;
 /// What a link may send at full priority before it is authenticated. It covers a node's `Join`, a
@@ -63,7 +67,8 @@ pub struct LinkState {
     is_throttled: bool,
 }
 
-/// Where an event waits. Each link's events of one priority are FIFO, and no event overtakes a `Control` event.
+/// Where an event waits. No event overtakes an earlier `Control` event. Each link's events of one priority are FIFO,
+/// except that receipts overtake.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Priority {
     Control,
@@ -161,10 +166,16 @@ enum Owner {
     Link(LinkId),
 }
 
+/// An event with the number of the `Control` events that arrived before it.
+type BulkQueue = FairQueue<Owner, (u64, LinkEvent)>;
+
 #[derive(Default)]
 struct Lanes {
     control: VecDeque<LinkEvent>,
-    bulk: FairQueue<Owner, LinkEvent>,
+    taken_control_count: u64,
+    /// They finish messages, so they do not wait behind `bulk`, which starts others.
+    receipts: BulkQueue,
+    bulk: BulkQueue,
     throttled: VecDeque<LinkEvent>,
     /// The most that unauthenticated links have buffered since the last measurement.
     unmeasured_bytes: usize,
@@ -176,7 +187,12 @@ impl EventQueue {
             Priority::Control => self.lock().control.push_back(event),
             Priority::Bulk(invitation) => {
                 let owner = invitation.map_or(Owner::Link(event.link), Owner::Invitation);
-                self.lock().bulk.push(owner, event)
+                let lanes = &mut *self.lock();
+                let control_count = lanes.taken_control_count + lanes.control.len() as u64;
+                let has_only_receipts = matches!(&event.kind,
+                    LinkEventKind::Frame(Frame::Relay(frame)) if frame.has_only_receipts());
+                let queue = if has_only_receipts { &mut lanes.receipts } else { &mut lanes.bulk };
+                queue.push(owner, (control_count, event))
             }
             Priority::Throttled => {
                 self.record_buffer_growth(event.cost);
@@ -216,25 +232,24 @@ impl EventQueue {
         }
     }
 
-    /// Removes the events of one step, each with whether it has [`Priority::Bulk`]. A bulk event never
-    /// overtakes a control event.
+    /// Removes the events of one step, each with whether it has [`Priority::Bulk`]. A backlog of control
+    /// events delays only the bulk events that arrived after it, so it cannot starve them.
     pub fn take_batch(&self) -> Vec<(LinkEvent, bool)> {
-        let Lanes { control, bulk, throttled, .. } = &mut *self.lock();
+        let Lanes { control, taken_control_count, receipts, bulk, throttled, .. } =
+            &mut *self.lock();
         let mut events = Vec::new();
-        let mut move_events =
-            |pop_event: &mut dyn FnMut() -> Option<LinkEvent>, max_bytes, is_bulk| {
-                let mut byte_count = 0;
-                while byte_count < max_bytes
-                    && let Some(event) = pop_event()
-                {
-                    byte_count += event.cost;
-                    events.push((event, is_bulk));
-                }
-            };
-        move_events(&mut || control.pop_front(), MAX_CONTROL_BYTES_PER_STEP, false);
+        take_prefix(control, MAX_CONTROL_BYTES_PER_STEP, &mut events);
+        *taken_control_count += events.len() as u64;
+        let pop_event = |queue: &mut BulkQueue, owner: &Owner| {
+            queue.pop_item_if(owner, |(control_count, _)| *control_count <= *taken_control_count)
+        };
+        take_turns(receipts, MAX_RECEIPT_BYTES_PER_STEP, &mut events, pop_event);
+        // A `Leave` frame or the end of a link must not overtake a receipt.
+        take_turns(bulk, MAX_BULK_BYTES_PER_STEP, &mut events, |bulk, owner| {
+            pop_event(receipts, owner).or_else(|| pop_event(bulk, owner))
+        });
         if control.is_empty() {
-            move_events(&mut || Some(bulk.pop()?.1), MAX_BULK_BYTES_PER_STEP, true);
-            move_events(&mut || throttled.pop_front(), MAX_THROTTLED_BYTES_PER_STEP, false);
+            take_prefix(throttled, MAX_THROTTLED_BYTES_PER_STEP, &mut events);
         }
         events
     }
@@ -242,6 +257,7 @@ impl EventQueue {
     pub fn is_empty(&self) -> bool {
         let lanes = self.lock();
         lanes.control.is_empty()
+            && lanes.receipts.is_empty()
             && lanes.bulk.is_empty()
             && lanes.throttled.is_empty()
             && lanes.unmeasured_bytes < BUFFER_CHECK_BYTES
@@ -252,8 +268,45 @@ impl EventQueue {
     }
 }
 
+fn take_prefix(
+    queue: &mut VecDeque<LinkEvent>,
+    max_bytes: usize,
+    events: &mut Vec<(LinkEvent, bool)>,
+) {
+    let mut byte_count = 0;
+    while let Some(event) = queue.pop_front_if(|_| byte_count < max_bytes) {
+        byte_count += event.cost;
+        events.push((event, false));
+    }
+}
+
+/// Gives the owners of `queue` turns, until `max_bytes` are taken or `pop_event` has nothing for any of them.
+fn take_turns(
+    queue: &mut BulkQueue,
+    max_bytes: usize,
+    events: &mut Vec<(LinkEvent, bool)>,
+    mut pop_event: impl FnMut(&mut BulkQueue, &Owner) -> Option<(u64, LinkEvent)>,
+) {
+    let (mut byte_count, mut empty_turn_count) = (0, 0);
+    while byte_count < max_bytes
+        && empty_turn_count < queue.key_count()
+        && let Some(owner) = queue.rotate_turns()
+    {
+        let turn_end = byte_count + TURN_BYTES;
+        empty_turn_count += 1;
+        while byte_count < turn_end
+            && let Some((_, event)) = pop_event(queue, &owner)
+        {
+            (byte_count, empty_turn_count) = (byte_count + event.cost, 0);
+            events.push((event, true));
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
+    use zoweave_protocol::wire::{RelayFrame, SessionFrame};
+
     use super::*;
 
     #[test]
@@ -273,8 +326,61 @@ mod tests {
             || Vec::from_iter(queue.take_batch().iter().map(|(event, _)| event.link.0));
         assert_eq!(
             [take_numbers(), take_numbers(), take_numbers()],
-            [vec![2], vec![3, 0, 4], vec![1, 5]]
+            [vec![2, 0], vec![3, 1, 4], vec![5]]
         );
+    }
+
+    fn push_frame(queue: &EventQueue, priority: Priority, frame: impl Into<Frame>, cost: usize) {
+        let kind = LinkEventKind::Frame(frame.into());
+        queue.push(priority, LinkEvent { link: LinkId(0), kind, cost });
+    }
+
+    /// Returns the costs of the next step's events, by which the tests identify them.
+    fn take_costs(queue: &EventQueue) -> Vec<usize> {
+        queue.take_batch().iter().map(|(event, _)| event.cost).collect()
+    }
+
+    #[test]
+    fn endless_control_backlog_delays_only_later_bulk_events() {
+        const CONTROL_COST: usize = MAX_CONTROL_BYTES_PER_STEP;
+        let (queue, frame) = (EventQueue::default(), SessionFrame::Leave);
+        let owners = [InvitationId::MIN, InvitationId::MAX].map(|id| Priority::Bulk(Some(id)));
+        for cost in 1..=3 {
+            push_frame(&queue, Priority::Control, frame.clone(), CONTROL_COST);
+            push_frame(&queue, owners[cost / 2], frame.clone(), cost);
+        }
+        for cost in 1..=3 {
+            push_frame(&queue, Priority::Control, frame.clone(), CONTROL_COST);
+            assert_eq!(take_costs(&queue), [CONTROL_COST, cost]);
+        }
+    }
+
+    #[test]
+    fn receipts_overtake_other_bulk_events_and_are_never_overtaken() {
+        const COST: usize = MAX_BULK_BYTES_PER_STEP;
+        let (queue, priority) = (EventQueue::default(), Priority::Bulk(None));
+        let receipts = RelayFrame::Transfer(Vec::new());
+        assert!(receipts.has_only_receipts());
+        push_frame(&queue, priority, RelayFrame::Probe(Vec::new()), 1);
+        for cost in COST..COST + 3 {
+            push_frame(&queue, priority, receipts.clone(), cost);
+        }
+        push_frame(&queue, priority, SessionFrame::Leave, 2);
+        assert_eq!(take_costs(&queue), [COST, COST + 1]);
+        assert_eq!(take_costs(&queue), [COST + 2, 1, 2]);
+        assert!(queue.is_empty());
+    }
+
+    #[test]
+    fn owners_of_small_and_large_frames_get_equal_shares() {
+        let queue = EventQueue::default();
+        for (id, cost) in [(InvitationId::MIN, TURN_BYTES), (InvitationId::MAX, 1024)] {
+            for _ in 0..MAX_BULK_BYTES_PER_STEP / cost {
+                push_frame(&queue, Priority::Bulk(Some(id)), SessionFrame::Leave, cost);
+            }
+        }
+        let small_bytes: usize = take_costs(&queue).into_iter().filter(|cost| *cost == 1024).sum();
+        assert_eq!(small_bytes, MAX_BULK_BYTES_PER_STEP / 2);
     }
 
     #[test]

@@ -52,6 +52,26 @@ impl<K: Clone + Eq + Hash, V> FairQueue<K, V> {
         Some((key, item))
     }
 
+    /// Ends the current turn without removing an item, and returns its key.
+    pub fn rotate_turns(&mut self) -> Option<K> {
+        let key = self.turns.pop_front()?;
+        self.turns.push_back(key.clone());
+        Some(key)
+    }
+
+    /// Removes the oldest item of `key` if it `is_selected`, whichever key has the turn.
+    pub fn pop_item_if(&mut self, key: &K, is_selected: impl FnOnce(&V) -> bool) -> Option<V> {
+        let queue = self.queues.get_mut(key)?;
+        let item = queue.pop_front_if(|item| is_selected(item))?;
+        if queue.is_empty() {
+            self.queues.swap_remove(key);
+            let index = self.turns.iter().rposition(|queued| queued == key);
+            self.turns.remove(index.expect("a key in `queues` has a turn"));
+        }
+        self.item_count -= 1;
+        Some(item)
+    }
+
     /// Removes the items of `key` for which `is_kept` returns false.
     pub fn retain_items(&mut self, key: &K, is_kept: impl FnMut(&V) -> bool) {
         let Some(queue) = self.queues.get_mut(key) else { return };
@@ -66,6 +86,10 @@ impl<K: Clone + Eq + Hash, V> FairQueue<K, V> {
 
     pub fn count_items(&self, key: &K) -> usize {
         self.queues.get(key).map_or(0, VecDeque::len)
+    }
+
+    pub fn key_count(&self) -> usize {
+        self.turns.len()
     }
 
     pub fn len(&self) -> usize {
