@@ -51,7 +51,7 @@ pub(crate) struct LimitState {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Requester {
+pub(crate) enum Requester {
     Hub(HubId),
     Invitation(InvitationId),
 }
@@ -87,16 +87,20 @@ impl Limit {
 }
 
 impl Context<'_> {
+    /// Returns `None` for an unauthenticated link.
+    pub(crate) fn get_requester(&self, link: LinkId) -> Option<Requester> {
+        match self.links.get_role(link) {
+            Some(LinkRole::InboundHub(hub) | LinkRole::OutboundHub(hub)) => {
+                Some(Requester::Hub(hub))
+            }
+            _ => self.links.get_invitation(link).map(Requester::Invitation),
+        }
+    }
+
     /// Calls `handle_frame` for a frame from `link`, or closes `link` if its hub or invitation has
     /// exceeded [`MAX_REPLY_BYTES_PER_STEP`]. Unauthenticated clients have a byte rate instead.
     pub(crate) fn limit_replies(&mut self, link: LinkId, handle_frame: impl FnOnce(&mut Self)) {
-        let requester = match (self.links.get_role(link), self.links.get_invitation(link)) {
-            (Some(LinkRole::InboundHub(hub) | LinkRole::OutboundHub(hub)), _) => {
-                Requester::Hub(hub)
-            }
-            (_, Some(invitation)) => Requester::Invitation(invitation),
-            _ => return handle_frame(self),
-        };
+        let Some(requester) = self.get_requester(link) else { return handle_frame(self) };
         let byte_count = self.limits.reply_bytes.get(&requester).copied().unwrap_or(0);
         if let Err(error) =
             LinkError::check_limit("bytes of unsent replies", byte_count, MAX_REPLY_BYTES_PER_STEP)

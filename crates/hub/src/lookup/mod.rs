@@ -23,6 +23,7 @@ use zoweave_protocol::wire::lookup::{
 use zoweave_protocol::wire::{EarlyFrame, LinkError, is_relayable, split_into_batches};
 use zoweave_protocol::{AgentId, HubId, Instant};
 use zoweave_runtime::LinkId;
+use zoweave_runtime::scheduling::FairQueue;
 
 use self::answer_cache::AnswerCache;
 use self::forwarder::Forwarder;
@@ -30,9 +31,10 @@ use self::later_tips::LaterTips;
 pub(crate) use self::limiter::Limiter;
 pub(crate) use self::limiter::UNAUTHENTICATED_RATE;
 use self::popular_agents::PopularAgents;
-use self::queries::HeldQueries;
 pub(crate) use self::queries::build_retained_answer;
+use self::queries::{HeldQueries, Request};
 use crate::broadcast::Broadcast;
+use crate::limits::Requester;
 use crate::links::LinkRole;
 use crate::witness::{Witness, read_registrations};
 use crate::{Context, Event};
@@ -40,6 +42,8 @@ use crate::{Context, Event};
 #[derive(Default)]
 pub(crate) struct Lookup {
     forwarder: Forwarder,
+    /// The queries for first contacts that exceed their share of a step.
+    waiting_queries: FairQueue<Option<Requester>, Request>,
     held_queries: HeldQueries,
     popular_agents: PopularAgents,
     answer_cache: AnswerCache,
@@ -194,6 +198,7 @@ impl Lookup {
         for (link, query) in self.take_rerouted_queries() {
             self.handle_queries(context, witness, broadcast, link, vec![query]);
         }
+        self.route_waiting_queries(context, witness, broadcast);
         self.review_held_queries(context, witness);
         self.later_tips.flush(context, witness);
         self.fail_expired_forwards(context, broadcast);
@@ -207,6 +212,9 @@ impl Lookup {
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
+        if !self.waiting_queries.is_empty() {
+            return Some(Instant::default());
+        }
         self.held_queries.next_timeout().into_iter().chain(self.forwarder.next_timeout()).min()
     }
 

@@ -21,6 +21,9 @@ use crate::{Context, Event};
 
 /// An acting primary holds every query, so this job must keep up with their arrival.
 pub(super) const ANSWERING: Job = Job("held queries");
+/// Its share of a step is 250 queries, fewer than the small messages that a step takes. So in an overload
+/// the excess waits before its first stage, where it has cost nothing yet.
+const FIRST_CONTACTS: Job = Job("first contacts");
 /// How long a [`QueryMode::Notice`] query waits for a round or a tip check that can succeed.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
 /// The answers to one frame share this many events, about 2 MiB.
@@ -37,7 +40,7 @@ pub(super) struct HeldQueries {
 type HeldKey = (AgentId, u64);
 
 #[derive(Clone, Copy)]
-struct Request {
+pub(super) struct Request {
     link: LinkId,
     query: Query,
     page_length: usize,
@@ -69,36 +72,69 @@ impl Lookup {
     ) {
         let page_length = MAX_PAGE_LENGTH.min(MAX_EVENT_COUNT_PER_FRAME / queries.len().max(1));
         for query in queries {
+            let request = Request { link, query, page_length, tip_check: TipCheck::None };
+            // A probe must not overtake the queries that it measures.
+            let starts_message = query.mode == QueryMode::AwaitNotice || query.is_probe();
             if !self.limiter.admit_request(context, link, 1) {
                 self.queue_status(context, link, query.tag, AnswerStatus::RateLimited);
-            } else if query.mode == QueryMode::Broadcast && query.home == context.hub_id {
-                // Until its round has completed, this hub's restore can erase the event.
-                let is_received = !witness.has_proposal(query.agent)
-                    && query.known_tip.is_some_and(|tip| broadcast.has_event(query.agent, tip));
-                let status =
-                    if is_received { AnswerStatus::Received } else { AnswerStatus::Unknown };
-                self.queue_status(context, link, query.tag, status);
-            } else if query.mode == (QueryMode::Log { member: context.hub_id })
-                && let Some(answer) = build_retained_answer(context, query, page_length)
-                && !witness.has_evidence(context, query.agent)
+            } else if !starts_message
+                || (self.waiting_queries.is_empty() && try_charge_first_contact(context))
             {
-                self.queue_answer(context, link, answer);
-            } else if [query.target(), select_hub(context, query)].contains(&context.hub_id)
-                || witness.has_evidence(context, query.agent)
-            {
-                self.serve_request(
-                    context,
-                    witness,
-                    Request { link, query, page_length, tip_check: TipCheck::None },
-                );
-            } else if context.links.get_role(link) == Some(LinkRole::Node) {
-                match self.answer_cache.find_answer(context, broadcast, query) {
-                    Some(answer) => self.queue_answer(context, link, answer),
-                    None => self.forward_query(context, link, query),
-                }
+                self.route_request(context, witness, broadcast, request);
+            } else if self.limiter.open_request(context, link) {
+                self.waiting_queries.push(context.get_requester(link), request);
             } else {
-                self.queue_status(context, link, query.tag, AnswerStatus::Unreachable);
+                self.queue_status(context, link, query.tag, AnswerStatus::RateLimited);
             }
+        }
+    }
+
+    pub(super) fn route_waiting_queries(
+        &mut self,
+        context: &mut Context,
+        witness: &mut Witness,
+        broadcast: &Broadcast,
+    ) {
+        while !self.waiting_queries.is_empty()
+            && try_charge_first_contact(context)
+            && let Some((_, request @ Request { link, .. })) = self.waiting_queries.pop()
+        {
+            self.limiter.close_request(link);
+            if context.links.get_role(link).is_some() {
+                self.route_request(context, witness, broadcast, request);
+            }
+        }
+    }
+
+    fn route_request(
+        &mut self,
+        context: &mut Context,
+        witness: &mut Witness,
+        broadcast: &Broadcast,
+        request @ Request { link, query, page_length, .. }: Request,
+    ) {
+        if query.mode == QueryMode::Broadcast && query.home == context.hub_id {
+            // Until its round has completed, this hub's restore can erase the event.
+            let is_received = !witness.has_proposal(query.agent)
+                && query.known_tip.is_some_and(|tip| broadcast.has_event(query.agent, tip));
+            let status = if is_received { AnswerStatus::Received } else { AnswerStatus::Unknown };
+            self.queue_status(context, link, query.tag, status);
+        } else if query.mode == (QueryMode::Log { member: context.hub_id })
+            && let Some(answer) = build_retained_answer(context, query, page_length)
+            && !witness.has_evidence(context, query.agent)
+        {
+            self.queue_answer(context, link, answer);
+        } else if [query.target(), select_hub(context, query)].contains(&context.hub_id)
+            || witness.has_evidence(context, query.agent)
+        {
+            self.serve_request(context, witness, request);
+        } else if context.links.get_role(link) == Some(LinkRole::Node) {
+            match self.answer_cache.find_answer(context, broadcast, query) {
+                Some(answer) => self.queue_answer(context, link, answer),
+                None => self.forward_query(context, link, query),
+            }
+        } else {
+            self.queue_status(context, link, query.tag, AnswerStatus::Unreachable);
         }
     }
 
@@ -261,6 +297,15 @@ impl HeldQueries {
         self.queries.insert(key, request);
         self.timers.set(key, deadline);
     }
+}
+
+fn try_charge_first_contact(context: &mut Context) -> bool {
+    let budget = &mut context.io.budget;
+    let has_share = !budget.has_spent_share(FIRST_CONTACTS);
+    if has_share {
+        budget.charge(FIRST_CONTACTS, Cost::of_rows(2));
+    }
+    has_share
 }
 
 /// Also starts the round that the answer needs.

@@ -13,13 +13,16 @@ use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::{HubId, Instant};
 
 const INITIAL_LIMIT: f64 = 256.0;
-const MIN_LIMIT: f64 = 8.0;
+/// A hub can be the first hop of thousands of windows, and their sum is its least queue.
+const MIN_LIMIT: f64 = 2.0;
 /// A window grows while answers take at most this much longer than its fastest one.
 const TARGET_DELAY: Duration = Duration::from_millis(100);
-/// A hub may hold a query for longer, so the query stops counting at this age.
-const IN_FLIGHT_TIMEOUT: Duration = Duration::from_secs(1);
-/// A full window sends a probe once its oldest query has this age.
-const PROBE_DELAY: Duration = Duration::from_millis(250);
+/// A window whose oldest query has this age counts as full, so that it needs no answer to detect an overload.
+const OVERDUE_AGE: Duration = Duration::from_secs(1);
+/// A full window sends a probe once its oldest query has this age, and twice the latest round trip.
+const MIN_PROBE_DELAY: Duration = Duration::from_millis(250);
+/// Exceeds the time after which a hub answers `Unreachable` for a probe that it has forwarded.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct QueryWindows {
@@ -34,6 +37,7 @@ struct Window {
     in_flight: VecDeque<(u64, Instant)>,
     limit: f64,
     min_round_trip: Duration,
+    latest_round_trip: Duration,
     /// The tag of the unanswered probe, and when it was sent.
     probe: Option<(u64, Instant)>,
     /// Whether the latest answer was a probe's, and released queries. The next probe then has no delay.
@@ -47,6 +51,7 @@ impl QueryWindows {
             in_flight: VecDeque::new(),
             limit: INITIAL_LIMIT,
             min_round_trip: Duration::MAX,
+            latest_round_trip: Duration::ZERO,
             probe: None,
             is_hub_holding: false,
         });
@@ -59,10 +64,10 @@ impl QueryWindows {
         let mut tags = Vec::new();
         self.hubs_with_waiting_queries.retain(|home| {
             let window = &mut self.windows[home];
-            window.expire_in_flight(now);
+            while window.in_flight.pop_front_if(|(tag, _)| !is_open(*tag)).is_some() {}
             while let Some(&tag) = window.waiting_tags.front() {
                 if is_open(tag) {
-                    if window.in_flight.len() as f64 >= window.limit {
+                    if window.is_full(now) {
                         return true;
                     }
                     window.in_flight.push_back((tag, now));
@@ -95,11 +100,9 @@ impl QueryWindows {
             let window = &mut self.windows[home];
             if let Some((_, sent_at)) = window.probe.take_if(|(probe_tag, _)| *probe_tag == tag) {
                 let held_count = window.in_flight.partition_point(|&(_, time)| time <= sent_at);
+                let is_late = window.record_round_trip(now.duration_since(sent_at), held_count);
                 window.in_flight.drain(..held_count);
-                window.is_hub_holding = held_count > 0;
-                if window.record_round_trip(now.duration_since(sent_at)) {
-                    window.reduce_limit(held_count);
-                }
+                window.is_hub_holding = held_count > 0 && !is_late;
             }
         }
     }
@@ -110,54 +113,52 @@ impl QueryWindows {
             return;
         };
         let round_trip = now.duration_since(window.in_flight[index].1);
+        if !window.record_round_trip(round_trip, 1) && !window.waiting_tags.is_empty() {
+            window.limit += 1.0;
+        }
         // A hub reads queries in order, so it holds the earlier ones.
         window.in_flight.drain(..=index);
         window.is_hub_holding = false;
-        if window.record_round_trip(round_trip) {
-            window.reduce_limit(1);
-        } else if !window.waiting_tags.is_empty() {
-            window.limit += 1.0;
-        }
         if window.in_flight.is_empty() && window.waiting_tags.is_empty() {
             self.windows.swap_remove(&home);
         }
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
-        let get_timeout = |home| {
-            let window: &Window = &self.windows[home];
-            let expiry = window.in_flight.front()?.1 + IN_FLIGHT_TIMEOUT;
-            Some(expiry.min(window.get_probe_time()?))
-        };
+        let get_timeout = |home: &HubId| self.windows[home].get_probe_time();
         self.hubs_with_waiting_queries.iter().filter_map(get_timeout).min()
     }
 }
 
 impl Window {
+    fn is_full(&self, now: Instant) -> bool {
+        let is_overdue = self.in_flight.front().is_some_and(|&(_, time)| time + OVERDUE_AGE <= now);
+        self.in_flight.len() as f64 >= if is_overdue { MIN_LIMIT } else { self.limit }
+    }
+
     fn get_probe_time(&self) -> Option<Instant> {
         let &(_, oldest_sent_at) = self.in_flight.front()?;
         Some(match self.probe {
-            Some((_, sent_at)) => sent_at + IN_FLIGHT_TIMEOUT,
+            Some((_, sent_at)) => sent_at + PROBE_TIMEOUT,
             None if self.is_hub_holding => oldest_sent_at,
-            None => oldest_sent_at + PROBE_DELAY,
+            None => {
+                oldest_sent_at + (2 * self.latest_round_trip).clamp(MIN_PROBE_DELAY, PROBE_TIMEOUT)
+            }
         })
     }
 
-    /// Returns whether the answer was late.
-    fn record_round_trip(&mut self, round_trip: Duration) -> bool {
+    /// Records an answer that ends `query_count` queries, which are still in flight. Returns whether it is late.
+    fn record_round_trip(&mut self, round_trip: Duration, query_count: usize) -> bool {
+        self.latest_round_trip = round_trip;
         self.min_round_trip = self.min_round_trip.min(round_trip);
-        round_trip > self.min_round_trip + TARGET_DELAY
-    }
-
-    fn reduce_limit(&mut self, late_count: usize) {
-        self.limit = (self.limit - late_count as f64 / 2.0).max(MIN_LIMIT);
-    }
-
-    fn expire_in_flight(&mut self, now: Instant) {
-        let expired_count =
-            self.in_flight.partition_point(|&(_, sent_at)| sent_at + IN_FLIGHT_TIMEOUT <= now);
-        self.in_flight.drain(..expired_count);
-        self.reduce_limit(expired_count);
+        let is_late = round_trip > (self.min_round_trip + TARGET_DELAY).min(OVERDUE_AGE);
+        if is_late {
+            if round_trip >= OVERDUE_AGE {
+                self.limit = self.limit.min(self.in_flight.len() as f64);
+            }
+            self.limit = (self.limit - query_count as f64 / 2.0).max(MIN_LIMIT);
+        }
+        is_late
     }
 }
 
@@ -195,16 +196,28 @@ mod tests {
     }
 
     #[test]
-    fn held_queries_stop_counting_after_a_later_answer_or_a_timeout() {
+    fn held_queries_stop_counting_after_a_later_answer_or_their_lookups_end() {
         let (mut windows, now) = (create_backlog(), Instant::default());
         assert_eq!(windows.take_admitted_tags(now, |_| true).len(), 256);
         windows.record_answer(now, HOME, 255);
         assert_eq!(windows.take_admitted_tags(now, |_| true).len(), 257);
+        assert_eq!(windows.take_admitted_tags(now, |tag| tag >= 266).len(), 10);
+    }
 
-        assert_eq!(windows.take_due_probes(now + PROBE_DELAY, &mut 10_000), [(HOME, 10_000)]);
-        let timeout = windows.next_timeout().unwrap();
-        assert_eq!(timeout, now + IN_FLIGHT_TIMEOUT);
-        assert_eq!(windows.take_admitted_tags(timeout, |_| true).len(), 129);
+    #[test]
+    fn hub_that_answers_nothing_gets_only_probes_after_a_second() {
+        let (mut windows, mut now) = (QueryWindows::default(), Instant::default());
+        let (mut query_count, mut next_probe_tag) = (0, 1000);
+        for tag in 0..100 {
+            windows.add_query(HOME, tag);
+            query_count += windows.take_admitted_tags(now, |_| true).len();
+            windows.take_due_probes(now, &mut next_probe_tag);
+            now = now + Duration::from_millis(100);
+        }
+        assert_eq!((query_count, next_probe_tag), (10, 1002));
+
+        (0..10).for_each(|tag| windows.record_answer(now, HOME, tag));
+        assert_eq!(windows.take_admitted_tags(now, |_| true).len(), MIN_LIMIT as usize);
     }
 
     #[test]

@@ -573,9 +573,7 @@ impl Resolver {
         for (home, tag) in
             self.windows.take_due_probes(context.io.now.monotonic, &mut self.next_tag)
         {
-            // No agent has this identifier.
-            let (agent, mode) = (AgentId::MIN, QueryMode::Notice);
-            let probe = Query { tag, agent, home, known_tip: None, mode };
+            let probe = Query::build_probe(tag, home);
             context.io.send_early(link, EarlyFrame::new(LookupFrame::Query(vec![probe])));
         }
     }
@@ -584,7 +582,7 @@ impl Resolver {
         self.timers.next()
     }
 
-    /// Returns when a full window sends a probe, or admits further queries without an answer.
+    /// Returns when a full window sends a probe.
     pub fn next_send_time(&self) -> Option<Instant> {
         self.windows.next_timeout()
     }

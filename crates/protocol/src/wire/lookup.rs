@@ -208,6 +208,16 @@ pub enum SubmissionOutcome {
 }
 
 impl Query {
+    /// Returns a query that `home` answers without holding it, after the link's earlier `AwaitNotice` queries.
+    pub fn build_probe(tag: u64, home: HubId) -> Self {
+        // No agent has this identifier.
+        Self { tag, agent: AgentId::MIN, home, known_tip: None, mode: QueryMode::Notice }
+    }
+
+    pub fn is_probe(&self) -> bool {
+        *self == Self::build_probe(self.tag, self.home)
+    }
+
     pub fn needs_notice(&self) -> bool {
         matches!(self.mode, QueryMode::Notice | QueryMode::AwaitNotice)
     }

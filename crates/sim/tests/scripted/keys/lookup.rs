@@ -1,5 +1,8 @@
 //! Queries and shown events.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use zoweave_client::types::{FailureReason, IdentityStatus, RotateRequest};
 use zoweave_protocol::key_log::RotationKind;
 use zoweave_protocol::wire::LookupFrame;
@@ -195,6 +198,41 @@ fn flood_of_unknown_identifiers_is_limited_and_stores_nothing() {
     assert!(counts[0] > 70_000 && counts[1] > 5_000, "{counts:?}");
     assert!(simulation.take_backup(Host::Hub(ALICE_HUB)).snapshot == backup.snapshot);
     exchange_message(&mut simulation, &bob, &alice);
+}
+
+#[test]
+fn backlog_of_first_contacts_delays_neither_other_queries_nor_another_invitation() {
+    const QUERY_COUNT: usize = 8 * MAX_QUERY_COUNT;
+    let (mut simulation, alice, _) = start_federation();
+    let [busy_link, other_link] = [(); 2].map(|()| {
+        let invitation = simulation.create_invitation(ALICE_HUB);
+        join_hub(&mut simulation, invitation).unwrap()
+    });
+    let query = build_query(&simulation, alice.id, None);
+    let first_contact = Query { mode: QueryMode::AwaitNotice, ..query };
+    simulation.pause_host(Host::Hub(ALICE_HUB));
+    for _ in 0..QUERY_COUNT / MAX_QUERY_COUNT {
+        simulation.send_frame(busy_link, LookupFrame::Query(vec![first_contact; MAX_QUERY_COUNT]));
+    }
+    let later_queries = vec![Query::build_probe(1, query.home), Query { tag: 2, ..query }];
+    simulation.send_frame(busy_link, LookupFrame::Query(later_queries));
+    simulation.run_for(SECOND / 100);
+    simulation.send_frame(other_link, LookupFrame::Query(vec![Query { tag: 3, ..first_contact }]));
+    simulation.run_for(SECOND / 100);
+    let tags = Rc::new(RefCell::new(Vec::new()));
+    let sent_tags = tags.clone();
+    simulation.set_frame_filter(move |_, _, frame| {
+        if let Frame::Lookup(LookupFrame::Answer(answers)) = frame {
+            sent_tags.borrow_mut().extend(answers.iter().map(|answer| answer.tag));
+        }
+        FrameAction::Deliver
+    });
+    simulation.resume_host(Host::Hub(ALICE_HUB));
+    simulation.run_for(SECOND);
+
+    let indexes = [1, 2, 3].map(|tag| tags.borrow().iter().position(|sent| *sent == tag).unwrap());
+    assert_eq!(indexes[0], QUERY_COUNT + 2, "the probe is answered last");
+    assert!(indexes[1].max(indexes[2]) < QUERY_COUNT / 4, "{indexes:?}");
 }
 
 #[test]
