@@ -110,6 +110,10 @@ impl<T> SendWindow<T> {
         transfers.chain(RelayFrame::batch_probes(std::mem::take(&mut self.probes)))
     }
 
+    pub fn contains_tag(&self, tag: u64) -> bool {
+        self.unanswered.contains_key(&tag)
+    }
+
     pub fn get_mut(&mut self, tag: u64) -> Option<&mut Unanswered<T>> {
         self.unanswered.get_mut(&tag)
     }

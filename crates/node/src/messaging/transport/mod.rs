@@ -6,6 +6,7 @@
 mod batch_worker;
 mod credentials;
 mod delegate_admission;
+mod first_hop;
 mod opening;
 mod path;
 mod receipt_tokens;

@@ -17,6 +17,7 @@ use zoweave_runtime::LinkId;
 use zoweave_runtime::flow_control::{CongestionWindow, SendWindow, Unanswered};
 use zoweave_runtime::store::StoreError;
 
+use super::first_hop::FirstHop;
 use super::path::STREAM_WINDOW_BYTES;
 use super::sealing::{Plaintext, SealingError, SealingQueue, build_header};
 use super::{Path, Receipt, ReceiptQueue};
@@ -82,6 +83,7 @@ pub struct Transmitter {
     pub sealing: SealingQueue,
     windows: HashMap<LinkId, SendWindow<WindowEntry>>,
     paths: HashMap<Path, CongestionWindow>,
+    first_hops: HashMap<LinkId, FirstHop>,
     /// The shares of the paths' windows that answers with scarce credit free later. A hub that stores a
     /// message answers at once, so even the smallest window would not limit the rate.
     delayed_releases: VecDeque<(Instant, Path, usize)>,
@@ -105,6 +107,8 @@ impl Transmitter {
 
     pub fn has_path_capacity(&self, now: Now, path: Path) -> bool {
         self.paths.get(&path).is_none_or(|window| window.has_capacity(now))
+            && (path.lane() == Lane::Background
+                || self.first_hops.get(&path.link).is_none_or(|hop| hop.has_capacity(now)))
             && self.has_capacity((path.link, path.lane()))
     }
 
@@ -148,6 +152,10 @@ impl Transmitter {
         let path = transmission.path.and_then(|path| self.charge_path(now, path, size_bytes));
         let entry = WindowEntry { in_flight, path };
         let tag = self.reserve_tag(now, (link, lane), key, size_bytes + MAX_OVERHEAD_BYTES, entry);
+        if let Some((_, size_bytes)) = path {
+            let (hop, window) = (self.first_hops.entry(link).or_default(), &self.windows[&link]);
+            hop.add_message(services.now(), tag, size_bytes, |tag| window.contains_tag(tag));
+        }
         self.sealing.push(tag, transmission, plaintext);
     }
 
@@ -218,9 +226,15 @@ impl Transmitter {
         self.windows.entry(link).or_default().reserve_tag(now, key, lane, size_bytes, entry)
     }
 
-    fn release_entry(&mut self, entry: &Unanswered<WindowEntry>) {
+    /// With `is_share_retained`, the caller frees the share of the path's window later.
+    fn release_entry(&mut self, entry: &Unanswered<WindowEntry>, is_share_retained: bool) {
         if let Some((path, size_bytes)) = entry.state.path {
-            self.paths[&path].remove_transfer(size_bytes);
+            if !is_share_retained {
+                self.paths[&path].remove_transfer(size_bytes);
+            }
+            if let InFlight::Message(..) = entry.state.in_flight {
+                self.first_hops[&path.link].remove_message(size_bytes);
+            }
         }
         self.total_bytes[entry.lane] -= entry.size_bytes;
         if let InFlight::Message(key, _) = entry.state.in_flight
@@ -305,9 +319,12 @@ impl Transmitter {
     fn push_transfer(&mut self, (tag, transmission, envelope): Sealed) {
         let Transmission { link, lane, key, queue_tag, path, .. } = transmission;
         let Some(window) = self.windows.get_mut(&link) else { return };
-        let path_window = path.and_then(|path| self.paths.get(&path));
+        let needs_prompt_answer =
+            (path.and_then(|path| self.paths.get(&path))).is_some_and(|window| {
+                window.needs_prompt_answer() || self.first_hops[&link].needs_prompt_answer()
+            });
         let ack_delay_ms = match key.kind {
-            _ if path_window.is_some_and(CongestionWindow::needs_prompt_answer) => 0,
+            _ if needs_prompt_answer => 0,
             EnvelopeKind::Message
             | EnvelopeKind::Endorsement
             | EnvelopeKind::FileRequest
@@ -324,7 +341,7 @@ impl Transmitter {
     fn abandon_transmission(&mut self, link: LinkId, tag: u64) {
         let entries =
             self.windows.get_mut(&link).map(|window| window.remove_entries(tag..=tag, |_| true));
-        entries.iter().flatten().for_each(|entry| self.release_entry(entry));
+        entries.iter().flatten().for_each(|entry| self.release_entry(entry, false));
     }
 
     pub fn iter_active_links(&self) -> impl Iterator<Item = LinkId> {
@@ -346,26 +363,28 @@ impl Transmitter {
         acks: Vec<TransferAck>,
         obeys_credit: bool,
     ) -> Vec<(InFlight, TransferAnswer)> {
-        let mut answered = self
+        let answered = self
             .windows
             .get_mut(&link)
             .map(|window| window.remove_answered(now.monotonic, acks))
             .unwrap_or_default();
-        for (entry, answer) in &mut answered {
+        for (entry, answer) in &answered {
             let is_scarce = *answer == TransferAnswer::Accepted(Credit::Scarce);
             let is_congested = obeys_credit && is_scarce;
-            let path = entry.state.path.map(|(path, _)| path);
-            if let Some((path, size_bytes)) = entry.state.path.take_if(|_| is_congested) {
-                let time = now.monotonic + MAX_QUEUEING_DELAY;
-                self.delayed_releases.push_back((time, path, size_bytes));
-            }
-            self.release_entry(entry);
-            if let Some(path) = path {
+            self.release_entry(entry, is_congested);
+            if let Some((path, size_bytes)) = entry.state.path {
+                if is_congested {
+                    let time = now.monotonic + MAX_QUEUEING_DELAY;
+                    self.delayed_releases.push_back((time, path, size_bytes));
+                }
                 if is_scarce && !obeys_credit {
                     self.paths[&path].withdraw_reports(STREAM_WINDOW_BYTES);
                 }
                 let latency = now.monotonic.duration_since(entry.sent_at);
                 self.paths[&path].record_answer(now, latency, is_congested);
+                if let InFlight::Message(..) = entry.state.in_flight {
+                    self.first_hops[&link].record_answer(now, latency);
+                }
             }
         }
         answered.into_iter().map(|(entry, answer)| (entry.state.in_flight, answer)).collect()
@@ -390,12 +409,13 @@ impl Transmitter {
         for entry in
             self.windows.swap_remove(&link).unwrap_or_default().remove_entries(.., |_| true)
         {
-            self.release_entry(&entry);
+            self.release_entry(&entry, false);
             if let InFlight::Receipt(receipt) = entry.state.in_flight {
                 receipts.push_unanswered(*receipt, now.duration_since(entry.sent_at));
             }
         }
         self.paths.retain(|path, _| path.link != link);
+        self.first_hops.swap_remove(&link);
         self.delayed_releases.retain(|(_, path, _)| path.link != link);
         assert!(
             !self.windows.is_empty() || self.total_bytes.0 == [0; 3],
