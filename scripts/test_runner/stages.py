@@ -61,20 +61,16 @@ def list_rust_stages(thread_count: int) -> list[Stage]:
 
 
 def list_stages(core_count: int) -> list[Stage]:
-    """Returns the stages in the order of their start, which puts the longest first."""
+    """Returns the stages in the order of their start."""
+    # The last two stages run in turn, after most others. They write gigabytes, and a sync that takes
+    # 400 ms removes a standby or replaces a primary in any test that runs meanwhile.
+    large_core_count = core_count - core_count // 8
     return [
         Stage("build", "cargo build --workspace --bins --examples --tests --locked", ()),
         Stage("setup", "scripts/setup", ()),
         # The regression tests wait for it, so it precedes the other CPU-bound stages.
         Stage("releases", "scripts/build-releases", (), niceness=CPU_BOUND_NICENESS // 2),
         Stage("audit", "scripts/test-audit", reserved_core_count=3),
-        Stage(
-            "regressions",
-            f"scripts/test-regressions --numprocesses={max(8, core_count)} --durations=10",
-            dependencies=("setup", "build", "releases"),
-            reserved_core_count=max(2, core_count // 4),
-        ),
-        Stage("clients", "scripts/test-clients", reserved_core_count=4),
         Stage(
             "audit-extra",
             f"scripts/test-audit --long-faults --faults {EXTRA_AUDIT_FAULTS}",
@@ -83,4 +79,11 @@ def list_stages(core_count: int) -> list[Stage]:
         *list_rust_stages(thread_count=max(min(core_count, 2), core_count // 4)),
         Stage("monitoring", "scripts/test-monitoring", reserved_core_count=2),
         Stage("docker-context", ".venv/bin/python scripts/test_docker_context.py"),
+        Stage(
+            "regressions",
+            f"scripts/test-regressions --numprocesses={max(8, core_count)} --durations=10",
+            dependencies=("setup", "build", "releases"),
+            reserved_core_count=large_core_count,
+        ),
+        Stage("clients", "scripts/test-clients", reserved_core_count=large_core_count),
     ]
