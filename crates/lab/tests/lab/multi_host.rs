@@ -64,7 +64,13 @@ fn sharded_and_central_checks_agree_after_a_host_resumes() {
 
 #[test]
 fn crash_of_nodes_together_with_their_hubs_is_no_restore() {
-    let report = run_and_compare_checks(210, &[ROTATION_EVENT, SLOW_CONSUMER_EVENT]);
+    // An emergency rotation during a failback is a recovery, so the crashed hubs' agents get routine ones.
+    let events = [
+        &ROTATION_EVENT.replace("emergency", "agents = { hubs = [0, 1, 3, 4] }, emergency"),
+        &ROTATION_EVENT.replace("emergency = true", "agents = { hubs = [2, 5] }"),
+        SLOW_CONSUMER_EVENT,
+    ];
+    let report = run_and_compare_checks(210, &events);
     assert_eq!(report["traffic"]["messages"]["delivered_fraction"], 1.0);
     assert_eq!(report["traffic"]["tasks"]["tasks"]["failed"], serde_json::json!({}));
     assert_eq!(report["alerts"]["unconfirmed"], 0);
