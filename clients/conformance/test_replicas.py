@@ -195,6 +195,8 @@ def test_work_continues_at_a_real_standby(
         bob.start_sends(alice.address, texts)
         alice.wait_for_records("handled", 20)
 
+        # A standby that lags by 400 ms is removed for a while, and then cannot take over.
+        run_zoweave("node", "replica", "list", bob_node.directory, "--wait")
         bob_node.process.send_signal(fault)
         started_at = time.monotonic()
         assert bob.send_texts(alice.address, ["during"]) in (["delivered"], ["delivered"] * 300)

@@ -324,6 +324,7 @@ async fn only_the_active_replica_backs_up() {
     assert!(!fetch_metrics(standby_address).await.contains("backup_age_seconds"));
     wait_until(async || Ok(!list_backups(directory, "node").is_empty())).await;
 
+    wait_until(async || Ok(federation.nodes[0].client.get_replicas().await?.is_complete())).await;
     federation.nodes[0].process.kill().await.unwrap();
 
     assert_command_fails(directory, "node backup node-0 local", "needs its running active replica");

@@ -75,6 +75,7 @@ async fn agents_of_a_node_with_a_standby_outlive_their_hub() {
     assert_eq!(list_node_alerts(&client).await, [AlertKind::Evacuation]);
     assert!(run_doctor(directory, "node-0").contains("the only fallback hub is now the home hub"));
     publish_change(directory, "remove-hub", "hub-0");
+    wait_until(async || Ok(client.get_replicas().await?.is_complete())).await;
     federation.nodes[0].process.kill().await.unwrap();
     traffic.stop_and_verify_messages().await;
     // `alice.address()` still names hub-0.

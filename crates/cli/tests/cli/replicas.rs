@@ -89,6 +89,7 @@ impl ReplicatedNode {
         self.wait_until_synchronized(index).await;
     }
 
+    /// A standby that lags by 400 ms is removed for a while, so call this just before a takeover.
     async fn wait_until_synchronized(&mut self, index: usize) {
         let client = &self.get_replica(index).directory.create_client().unwrap();
         wait_until(async || Ok(client.get_replicas().await?.is_complete())).await;
@@ -148,6 +149,7 @@ async fn messages_flow_while_the_active_replica_is_wiped_paused_and_stopped() {
     let traffic = Traffic::start(&node.alice, &node.bob);
     tokio::time::sleep(Duration::from_millis(300)).await;
 
+    node.wait_until_synchronized(0).await;
     node.get_replica(0).process.kill().await.unwrap();
     std::fs::remove_dir_all(node.federation.path().join("node-0/data")).unwrap();
     node.wait_for_active_replica(&[1]).await;
@@ -186,6 +188,7 @@ async fn three_replicas_survive_the_loss_of_two_in_turn() {
 async fn restarted_member_waits_for_the_other_and_loses_nothing() {
     let mut node = ReplicatedNode::start(1).await;
     submit_text(&node.alice, &node.bob, "accepted").await;
+    node.wait_until_synchronized(0).await;
     // Neither replica sees the other's end.
     node.list_replicas().for_each(|replica| replica.process.pause().unwrap());
     for index in 0..2 {
@@ -242,6 +245,7 @@ async fn tokens_and_secrets_follow_the_active_replica() {
     );
     let [first_secret, ..] = read_secrets();
     node.run_command("agent rotate --all --replace-secret --node node-0");
+    node.wait_until_synchronized(0).await;
     let [active_secrets, standby_secrets, _] = read_secrets();
     assert!(active_secrets == standby_secrets && active_secrets != first_secret);
 
@@ -327,6 +331,7 @@ async fn agent_at_another_hub_is_taken_over_and_moves_back() {
     node.add_standby().await;
     deliver_text(&node.bob, &node.alice, "before").await;
 
+    node.wait_until_synchronized(0).await;
     node.get_replica(0).process.pause().unwrap();
 
     node.wait_for_active_replica(&[1]).await;
@@ -419,6 +424,7 @@ async fn send_command_continues_after_a_takeover() {
     let arguments = format!("send --url {urls} --from alice {} once", node.bob.address());
     let mut command = build_command(node.federation.path(), &arguments);
     command.env("ZOWEAVE_TOKEN", node.run_command("node token node-0"));
+    node.wait_until_synchronized(0).await;
     // Without the hubs, the send waits for the paused standby.
     node.federation.hubs.iter().for_each(|hub| hub.process.pause().unwrap());
     node.get_replica(1).process.pause().unwrap();
