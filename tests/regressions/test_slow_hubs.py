@@ -63,6 +63,8 @@ def test_drained_hub_serves_no_node_until_it_is_undrained(cluster):
     home_hub, node, measure_delivery = start_group(cluster)
     assert "is drained" in cluster.run_command("hub", "drain", home_hub.directory).stdout
     assert "primary hub-0," not in cluster.run_command("hub", "status", home_hub.directory).stdout
+    report = cluster.run_command("doctor", home_hub.directory, check=False).stdout
+    assert "only the owner can access the secrets" in report
 
     home_hub.kill()
     home_hub.start().wait_until_ready()

@@ -1,7 +1,9 @@
 //! A hub's directory: `hub.toml`, the public descriptor, the secrets and the data.
 
+use std::fs::OpenOptions;
 use std::io;
 use std::net::SocketAddr;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use zoweave_protocol::federation::HubLocation;
@@ -137,7 +139,11 @@ impl HubDirectory {
     pub fn record_drained(&self, is_drained: bool) -> io::Result<()> {
         let path = self.common.secrets_directory.join(DRAINED_FILE);
         if is_drained {
-            return files::replace_file(&path, "");
+            // The file is empty, so it needs no block of a full disk.
+            return (OpenOptions::new().create(true).append(true).mode(0o600).open(&path))
+                .and_then(|file| file.sync_all())
+                .map_err(files::add_context("create", &path))
+                .and_then(|()| files::sync_parent_directory(&path));
         }
         match std::fs::remove_file(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
