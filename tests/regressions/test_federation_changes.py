@@ -71,3 +71,21 @@ def test_installed_file_replaces_the_history_of_a_node_that_joined_later(cluster
 
     result = cluster.run_command("federation", "fetch", FEDERATION_FILE, check=False)
     assert result.returncode == 1 and "none supplied a successor of version 1" in result.stderr
+
+
+def test_doctor_reports_a_replaced_home_hub(cluster):
+    home_hub = cluster.start_hubs(3)[0]
+    node = cluster.start_node("node", home_hub)
+    node.create_agent("alice")
+
+    def run_doctor():
+        return cluster.run_command("doctor", node.directory, check=False).stdout
+
+    assert "was replaced" not in run_doctor()
+    options = ("--name", home_hub.name, "--operator", home_hub.name)
+    address = f"127.0.0.1:{cluster.allocate_port()}"
+    cluster.run_command("hub", "init", "successor", *options, "--listen", address)
+    cluster.publish_change("replace-hub", "successor/hub.json")
+
+    wait_for_version([node], read_version(cluster.directory))
+    assert "the home hub hub-0-replaced was replaced" in run_doctor()

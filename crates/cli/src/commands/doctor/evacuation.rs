@@ -43,6 +43,16 @@ pub fn check_notices(report: &mut Report, config: &NodeConfig, status: &NodeStat
     }
 }
 
+/// Only a replaced home hub is a finding. The node leaves it at once if it can.
+pub fn check_home_hub(report: &mut Report, config: &NodeConfig) {
+    let home = config.read_default_hub();
+    if config.federation.is_replaced(home) {
+        let name = config.federation.format_hub_name(home);
+        let message = format!("the home hub {name} was replaced, so the agents must move");
+        report.add_warning("home_hub", message, REMEDY);
+    }
+}
+
 /// A node without fallback invitations has no finding.
 pub async fn check_fallback_hubs(report: &mut Report, common: &CommonConfig, config: &NodeConfig) {
     let invitations = match config.keyring.load_fallback_invitations() {

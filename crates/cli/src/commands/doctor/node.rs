@@ -64,6 +64,7 @@ pub async fn check_node(report: &mut Report, path: &Path) {
         Some(Err(error)) => report.add_error("outbox", error, "read the node's log"),
         None => {}
     }
+    evacuation::check_home_hub(report, &config);
     evacuation::check_fallback_hubs(report, &directory.common, &config).await;
 }
 
