@@ -136,13 +136,12 @@ async fn restore_node(arguments: RestoreArguments, output: Output) -> Result<()>
 async fn print_status(directory: &NodeDirectory, should_wait: bool, output: Output) -> Result<()> {
     let mut replicas_text = String::new();
     if directory.has_replicas()? {
-        let has_role = |status: &ReplicationStatus| {
-            status
-                .replicas
-                .iter()
-                .any(|own| Some(&own.name) == status.name.as_ref() && own.can_take_over())
+        let serves_or_follows = |status: &ReplicationStatus| {
+            let replicas = || status.replicas.iter();
+            replicas().any(|own| Some(&own.name) == status.name.as_ref() && own.can_take_over())
+                && replicas().any(|replica| replica.role == Some(ReplicaRole::Active))
         };
-        let replicas = read_status(directory, should_wait.then_some(has_role)).await?;
+        let replicas = read_status(directory, should_wait.then_some(serves_or_follows)).await?;
         if replicas.role != ReplicaRole::Active {
             return output.print(&replicas, format_replicas(&replicas));
         }
