@@ -21,15 +21,20 @@ The quorum log, placement by area and popular agents each changed a line of the 
 Resumed sessions and congestion windows added three more: a thief learns which agents of a node get mail ([73.3](bugs/73.3-thief-learns-of-other-agents-mail.md)), a forged attachment outlives
 its primary's view ([73.4](bugs/73.4-forged-attachment-is-resumed.md)), and one node's fault can delay mail for its neighbors ([73.5](bugs/73.5-congestion-window-holds-mail.md)). The first two are fixed, and the third in part.
 
+A [second reading](release-review.md) found no small remedy for 57.2, 73.5 or [73.6](bugs/73.6-stopped-node-depends-on-session-log.md). The first needs the round trip that popular agents save,
+the second an answer that would also open the window to a starved node, and the third a new replicated table. Each has an expected-failure test.
+
 Later changes added these:
 
-| Change | What is weaker |
+| Change | What holds now |
 |---|---|
-| [Aggregation](scale-review.md), with 16 or more hubs | A dishonest hub can have 1.4 GiB more stored per retention, and as the aggregator delay a revocation by over a second. |
-| [Access lists in the quorum log](access-and-upgrade-review.md) | A thief with the invitation gains in two narrow cases after a move, and only standby members get a direct copy. |
-| The fix of [55.1](bugs/55.1-joined-group-counts-as-restored.md) | By reading, a restored hub counts as intact if it rejoins a group that it left before the file's `former_groups`. |
-| [Endorsements](lost-machines-review.md) | A missing body blocks its stream's new mail for 60 s. |
-| [Limited races](scale-runs.md), with over 129 hubs | A path that breaks under an open passive link is avoided 2 s later. |
+| Aggregation ([93.3](bugs/93.3-hub-misuses-aggregation.md)) | As in 0.3 with up to 129 hubs. **Weaker** among more: a dishonest hub can have 1.4 GiB more stored per retention, and delay a revocation by over a second. |
+| Access lists in the quorum log ([93.4](bugs/93.4-unconfirmed-revocation-lets-thief-lift-block.md)) | A late login no longer lets a thief lift a block; the node withholds its mail instead. **Weaker** if no hub has stored the change of the key. There 0.3 lost the owner's confirmed rules. |
+| Only the standby members get a direct copy of a list. | As in 0.3 for a node that was never restored. The further copies after a restore were no promise. |
+| The fix of [55.1](bugs/55.1-joined-group-counts-as-restored.md): a restored hub counts as intact if it rejoins a group that it left long ago. | By reading, no promise depends on it. The group settled without that hub, which returns with as little as any new member, and 0.3 counted those as intact. |
+| Endorsements ([93.5](bugs/93.5-missing-body-blocks-stream.md)) | **Slower:** a missing body blocks its stream's new mail for 60 s. Repeated calls keep their order again ([93.1](bugs/93.1-repeated-call-follows-lost-mail.md)). |
+| [Limited races](scale-runs.md), with over 129 hubs | Slower by design: a path that breaks under an open passive link is avoided 2 s later. |
+| The fix of [75.1](bugs/75.1-backlogged-cosigner-reports-clone.md) | Slower by design: `hub_clone` takes 5 minutes instead of 6 s while four of five cosigners are backlogged. No document bounds that time. |
 | Sub-agents | An agent's token can create them only with `--max-sub-agents`, which no token from 0.3 has (87.6). |
 
 ## Why 57.3 stays

@@ -1,8 +1,41 @@
 # A second reading before release 0.4
 
 A model that had written none of this code read the changes that only their authors had checked, and tried to break them. Each fixed bug's test failed before its fix.
+[Which promises differ from those of 0.3](promises-against-0.3.md) has the other half of that work.
+
+## Attacked
+
+All but the last row ran in the simulator. Each attempt is now a test.
 
 | Change | Attempt | Result |
 |---|---|---|
 | Endorsements | The application repeats its calls while the node recovers. | **Out of order.** Fixed ([93.1](bugs/93.1-repeated-call-follows-lost-mail.md)). |
 | First contact after an evacuation | The old group is `Unreachable`, and the new hub denies the agent. | **The sender's node aborted.** Fixed ([93.2](bugs/93.2-unknown-answers-abort-node.md)). |
+| The fixes of 87.2 and 87.8, which trust the hub in a link or a post | The signer moves, and that hub is removed. | **Valid mail failed, and posts were unverified.** Fixed ([93.6](bugs/93.6-removed-hub-ends-delegations.md)). It predates those fixes. |
+| The fix of 86.3 | The restored node's logins are lost for 120 s, or no group has the revocation. | **The thief lifted the block in both.** The first is fixed ([93.4](bugs/93.4-unconfirmed-revocation-lets-thief-lift-block.md)). |
+| The fix of 88.1 | Among 24 hubs, the aggregator drops submissions, and a hub that has used its quota submits false events. | The two known bounds ([93.3](bugs/93.3-hub-misuses-aggregation.md)). |
+| A dishonest cosigner in an evacuation | Each of the five withholds its signatures. | The agent moves, without a recovery. |
+| A dishonest acting primary | It stores no login, and answers `Released`, `StaleState`, `InUse` or `Available`. It then stops, and the old hub returns. | No fork. The agent moves, and the old hub refers to the new one. |
+| A replaced hub's name | The successor replays its predecessor's answer, with a valid notice for a revoked key. | The first message is sealed only for the new key. |
+| Watermarks | Two or five members have no space, and so drop other claims than the primary, of 3,000. The primary is wiped and the node restored, twice. | The imports have watermarks, and no handler runs twice. |
+| The first view after an upgrade, on processes of 0.3 | The node is rolled back in place at an unscheduled upgrade: alone, with its home hub, or with the backup and another cosigner. Each also after a failover. | It recovers in all six, and no handler runs twice. |
+
+Two first attempts at the abort passed, because the old group still had a primary, which referred the node. So `old_address_works_after_the_group_has_lost_its_primary` does not reach the queries to the cosigners
+that it is named after. The test of 93.2 does.
+
+## Only read
+
+| Change | Judgement |
+|---|---|
+| 85.1 and 85.2 | No outcome changes. But a lost message cannot be canceled before its adoption, or after a query has got `sender_restored`: the call gets `not_found`, and the message is still processed. |
+| Endorsements under a slow clock | A new message that precedes the adoption also precedes the lost ones, if the node's clock has gone back by more than their age. |
+| 85.3 | An acting primary that withholds new notices for half of `notice_ttl` causes a move, which costs nothing else. One that answers no login keeps the agents from moving, and only `evacuation` is raised. |
+| 75.1 | A clone of a hub takes 5 minutes to report while four cosigners are backlogged. |
+| Watermarks at the node | A watermark covers each repetition that the horizon of 0.3 covered, unless it names another queue, and so has other content. |
+| The first view | A stale inherited log loses to a later view that the proposer knows to have started. It would be taken if that view started in the last moment of 0.3, no member that the proposer reads had learned so, and its primary is restored too. We attacked no scheduled upgrade. |
+| 86.1, 86.2 | No fault found. |
+| 86.4 | If root owns the server's directory and the service can write it, the service can rename a directory of root to `upgrade`, or swap that between the check and the execution. Refusing there would also stop a container that runs as root. |
+| 87.1, 87.7, 87.10, 88.3, and the counters of 70.3 | No fault found. A postdated post does not age a reader's ids, which follow its own clock. |
+| The page keys and numbers, the endorsed chain, and the turns of lost hubs | No fault found. |
+
+We did not check 87.3, 88.2, 88.4, the admission of endorsements, or the queue's count after a recovery.
