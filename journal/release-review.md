@@ -5,7 +5,7 @@ A model that had written none of this code read the changes that only their auth
 
 ## Attacked
 
-All but the last row ran in the simulator. Each attempt is now a test.
+All but the last two rows ran in the simulator. Each attempt is now a test.
 
 | Change | Attempt | Result |
 |---|---|---|
@@ -18,10 +18,13 @@ All but the last row ran in the simulator. Each attempt is now a test.
 | A dishonest acting primary | It stores no login, and answers `Released`, `StaleState`, `InUse` or `Available`. It then stops, and the old hub returns. | No fork. The agent moves, and the old hub refers to the new one. |
 | A replaced hub's name | The successor replays its predecessor's answer, with a valid notice for a revoked key. | The first message is sealed only for the new key. |
 | Watermarks | Two or five members have no space, and so drop other claims than the primary, of 3,000. The primary is wiped and the node restored, twice. | The imports have watermarks, and no handler runs twice. |
+| The fix of 86.4, on processes | Root owns the server's directory, and a group can write it. | **Root ran the planted program.** Fixed ([93.7](bugs/93.7-root-runs-binary-in-shared-directory.md)). |
 | The first view after an upgrade, on processes of 0.3 | The node is rolled back in place at an unscheduled upgrade: alone, with its home hub, or with the backup and another cosigner. Each also after a failover. | It recovers in all six, and no handler runs twice. |
 
-Two first attempts at the abort passed, because the old group still had a primary, which referred the node. So `old_address_works_after_the_group_has_lost_its_primary` does not reach the queries to the cosigners
-that it is named after. The test of 93.2 does.
+Two first attempts at the abort passed, because the old group still had a primary, which referred the node. So `old_address_works_after_the_group_has_lost_its_primary` probably does not reach the queries
+to the cosigners that it is named after. The test of 93.2 does.
+
+After the fixes, 1,160 seeds passed: the first 600, 200 with waiting mail, 300 with delegations and 60 with evacuations. None of them had found these bugs.
 
 ## Only read
 
@@ -34,7 +37,6 @@ that it is named after. The test of 93.2 does.
 | Watermarks at the node | A watermark covers each repetition that the horizon of 0.3 covered, unless it names another queue, and so has other content. |
 | The first view | A stale inherited log loses to a later view that the proposer knows to have started. It would be taken if that view started in the last moment of 0.3, no member that the proposer reads had learned so, and its primary is restored too. We attacked no scheduled upgrade. |
 | 86.1, 86.2 | No fault found. |
-| 86.4 | If root owns the server's directory and the service can write it, the service can rename a directory of root to `upgrade`, or swap that between the check and the execution. Refusing there would also stop a container that runs as root. |
 | 87.1, 87.7, 87.10, 88.3, and the counters of 70.3 | No fault found. A postdated post does not age a reader's ids, which follow its own clock. |
 | The page keys and numbers, the endorsed chain, and the turns of lost hubs | No fault found. |
 

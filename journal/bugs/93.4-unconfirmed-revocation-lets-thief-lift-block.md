@@ -24,9 +24,9 @@ Such a node withholds all messages until each agent that can attach has done so,
 
 ## Remaining
 
-In the second case the hubs have the same bytes as if the owner had changed the rule and then lost its node during the replacement. A dishonest member can also pass off a backup's thief as the node's own invitation, by reading.
-The owner's change was confirmed, so it must apply, and 0.3 lost it.
+In the second case the hubs have the same bytes as if the owner had changed the rule and then lost its node during the replacement. That change was confirmed, so it must apply, and 0.3 lost it.
 Applying only blocks would lose a confirmed removal instead. The emergency rotation's event could name the list's last revision, which needs a new field in the statement.
+By reading, a dishonest member can also pass off the entries of a backup's thief as those of the node's own invitation.
 
 ## Tests
 

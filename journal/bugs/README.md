@@ -435,5 +435,6 @@ components. `scripts/check_bug_index.py --write` generates this page. The
 - [93.1](93.1-repeated-call-follows-lost-mail.md) A call that is repeated during a recovery follows later mail
 - [93.2](93.2-unknown-answers-abort-node.md) A hub's answers to a lookup abort the node
 - [93.6](93.6-removed-hub-ends-delegations.md) The removal of a hub ends the delegations of the agents that have left it
+- [93.7](93.7-root-runs-binary-in-shared-directory.md) A command of root executes the service's file in a directory that root owns
 - [95.1](95.1-channel-read-reports-false-gap.md) A channel's read reports a gap where no post is missing
 - [95.3](95.3-added-member-reads-regained-posts.md) A member that a restored owner adds reads earlier posts

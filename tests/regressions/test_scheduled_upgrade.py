@@ -191,6 +191,20 @@ def test_root_runs_no_binary_that_the_service_could_write(cluster, owned_path, c
     assert "the user with id 12345 can replace it" in result.stderr
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="the check applies only to root")
+def test_root_runs_no_binary_in_its_directory_that_a_group_can_write(cluster):
+    _, (node,), previous_binary = start_federation(cluster, 2, 1)
+    schedule_upgrade(node, time.time() + 3600, "--previous-binary", previous_binary)
+    node.stop()
+    (node.directory / "upgrade/zoweave").write_text("#!/bin/sh\ntouch executed\n")
+    node.directory.chmod(0o770)
+
+    cluster.binary = str(BINARY)
+    result = cluster.run_command("node", "status", node.directory, check=False)
+    assert not (cluster.directory / "executed").exists()
+    assert "users other than root can replace it" in result.stderr
+
+
 def test_schedule_survives_restarts_and_leaves_a_way_back(cluster):
     hubs, (node,), previous_binary = start_federation(cluster, 2, 1)
     address = node.get_agent("app")["address"]

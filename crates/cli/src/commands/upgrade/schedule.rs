@@ -109,7 +109,15 @@ pub fn forward_to_previous_release(matches: &ArgMatches) -> Result<()> {
     let Some(upgrade) = upgrades.find(|upgrade| upgrade.schedule_path().exists()) else {
         return Ok(());
     };
-    let binary = upgrade.get_trusted_binary_path()?;
+    let (binary, directory) = (upgrade.get_trusted_binary_path()?, upgrade.0.with_file_name("."));
+    // Whoever can write there can rename another directory of root to `upgrade`.
+    ensure!(
+        !rustix::process::geteuid().is_root() || directory.metadata()?.mode() & 0o022 == 0,
+        "{} runs this command until the upgrade, and users other than root can replace it; \
+         run `chmod go-w {}` if none of them runs the server",
+        binary.display(),
+        directory.display()
+    );
     let error = Command::new(&binary).args(std::env::args_os().skip(1)).exec();
     Err(files::add_context("run", &binary)(error).into())
 }
