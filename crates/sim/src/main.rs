@@ -9,6 +9,9 @@ use indicatif::ProgressBar;
 use zoweave_protocol::mutation::Rule;
 use zoweave_sim::random::{Sweep, SweepReport, run_seed};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs hubs and nodes under random faults. ZOWEAVE_SIM_TRACE=1 prints every frame.
 #[derive(Parser)]
 enum Command {
