@@ -81,7 +81,7 @@ impl ClaimPosition {
     }
 }
 
-fn compute_stream_digest(recipient_name: &Name, sender: AgentId, queue_hash: u32) -> [u8; 8] {
+pub fn compute_stream_digest(recipient_name: &Name, sender: AgentId, queue_hash: u32) -> [u8; 8] {
     static CONTEXT: LazyLock<ContextKey> =
         LazyLock::new(|| hash_derive_key_context("zoweave 4 stream digest"));
     let mut hasher = blake3::Hasher::new_from_context_key(&CONTEXT);

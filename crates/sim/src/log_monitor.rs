@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use zoweave_protocol::session_log::{ClaimKind, MAX_CLAIM_COUNT, SessionEntry, SessionReport};
+use zoweave_protocol::session_log::{
+    ClaimKind, ClaimPosition, MAX_CLAIM_COUNT, SessionEntry, SessionReport,
+};
 use zoweave_protocol::wire::feed::{FeedReply, FeedRequest};
 use zoweave_protocol::wire::session::{LoginReply, Verdict};
 use zoweave_protocol::wire::view::{ViewBody, ViewReply, ViewRequest};
@@ -64,9 +66,9 @@ pub enum LogFact {
     IncompleteEntrySent {
         agent: AgentId,
     },
-    /// The hub sent a recovered node a complete entry with a watermark.
-    WatermarkSent {
-        agent: AgentId,
+    /// The hub sent a recovered node a complete entry with these watermarks.
+    WatermarksSent {
+        positions: Vec<ClaimPosition>,
     },
     ReportsReceived(Vec<SessionReport>),
 }
@@ -105,8 +107,11 @@ impl LogMonitor {
                         Some(LogFact::EntryStored { agent, version: *version })
                     }
                     Verdict::ImportEntry(Some(entry)) if !is_incomplete(entry) => {
-                        (entry.claims.iter().any(|claim| claim.kind() == ClaimKind::Watermark))
-                            .then_some(LogFact::WatermarkSent { agent })
+                        let positions = entry.claims.iter().filter_map(|claim| claim.position);
+                        let positions = Vec::from_iter(
+                            positions.filter(|position| position.kind == ClaimKind::Watermark),
+                        );
+                        (!positions.is_empty()).then_some(LogFact::WatermarksSent { positions })
                     }
                     Verdict::ImportEntry(_) => Some(LogFact::IncompleteEntrySent { agent }),
                     _ => None,

@@ -80,7 +80,7 @@ impl Check<'_> for CauseCheck {
                                 Exemption::EarlierIncompleteEntry,
                                 may_be_below_fence && model.has_incomplete_import(recipient)
                             )
-                            || may_repeat_dropped_claim(model, message.sender.id, recipient),
+                            || self.may_repeat_dropped_claim(model, message.sender.id, recipient),
                         "{index:?} failed as {reason}, but no process had claimed it"
                     );
                 }
@@ -188,7 +188,7 @@ impl CauseCheck {
             }
             OutcomeUnknown => any_direction(&|_, recipient| {
                 self.may_have_lost_claim(model, recipient, origin_index)
-                    || may_repeat_dropped_claim(model, sender.id, recipient)
+                    || self.may_repeat_dropped_claim(model, sender.id, recipient)
             }),
             // A retired agent's hub can leave the federation, and its log with it.
             UnknownRecipient => check_peer(model, message.recipient, |agent| {
@@ -262,6 +262,17 @@ impl CauseCheck {
             && model.log.has_incomplete_import_since(sender.id, creation_index)
     }
 
+    /// Whether `sender` has recovered since a claim of its stream that `recipient` imported only as a
+    /// watermark. Each simulated message has an idempotency key.
+    fn may_repeat_dropped_claim(&self, model: &Model, sender: AgentId, recipient: AgentId) -> bool {
+        let stream = model.compute_stream_digest(sender, recipient);
+        model.apply_exemption(
+            Exemption::RepetitionBelowWatermark,
+            (stream.zip(self.fences.get(&sender)))
+                .is_some_and(|(stream, &fence)| model.log.has_watermark_below_fence(stream, fence)),
+        )
+    }
+
     /// Whether `recipient` had claimed the message.
     fn may_have_claimed(
         &self,
@@ -295,13 +306,4 @@ impl CauseCheck {
 fn check_peer(model: &Model, peer: Option<AgentId>, condition: impl Fn(AgentId) -> bool) -> bool {
     peer.is_some_and(condition)
         || model.apply_exemption(Exemption::UnidentifiedPeer, peer.is_none())
-}
-
-/// Each simulated message has an idempotency key.
-fn may_repeat_dropped_claim(model: &Model, sender: AgentId, recipient: AgentId) -> bool {
-    model.apply_exemption(
-        Exemption::RepetitionBelowWatermark,
-        model.may_have_recovered(sender)
-            && model.log.agents_with_imported_watermarks.contains(&recipient),
-    )
 }

@@ -21,7 +21,8 @@ pub(super) struct LogModel {
     unconfirmed_versions: BTreeMap<AgentId, StateVersion>,
     /// When each recovered agent last got no entry, or one with dropped claims.
     incomplete_imports: BTreeMap<AgentId, usize>,
-    pub agents_with_imported_watermarks: BTreeSet<AgentId>,
+    /// The stream and the sender's fence of each watermark that a recovered agent got.
+    imported_watermarks: BTreeSet<([u8; 8], Option<u32>)>,
     /// For each agent, the stated limit that explains its latest verdict `Unconfirmed`.
     explained_losses: BTreeMap<AgentId, Option<EntryLossCause>>,
     claim_digests: BTreeSet<[u8; 16]>,
@@ -291,9 +292,9 @@ impl LogModel {
                 }
             }
             LogFact::VersionsConfirmed { .. } => {}
-            LogFact::WatermarkSent { agent } => {
-                _ = self.agents_with_imported_watermarks.insert(agent)
-            }
+            LogFact::WatermarksSent { ref positions } => self
+                .imported_watermarks
+                .extend(positions.iter().map(|position| (position.stream, position.sender_fence))),
             LogFact::IncompleteEntrySent { agent } => {
                 _ = self.incomplete_imports.insert(agent, index)
             }
@@ -406,6 +407,11 @@ impl LogModel {
 
     pub fn was_claim_reported(&self, digest: [u8; 16]) -> bool {
         self.claim_digests.contains(&digest)
+    }
+
+    /// Whether an imported watermark of `stream` stands for a claim of a send with a fence below `fence`.
+    pub fn has_watermark_below_fence(&self, stream: [u8; 8], fence: u32) -> bool {
+        self.imported_watermarks.range((stream, None)..(stream, Some(fence))).next().is_some()
     }
 
     pub fn has_incomplete_import_since(&self, agent: AgentId, index: usize) -> bool {

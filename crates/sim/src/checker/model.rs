@@ -6,7 +6,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use zoweave_protocol::session_log::LoggedClaim;
+use zoweave_protocol::session_log::{LoggedClaim, compute_stream_digest};
 use zoweave_protocol::{
     AgentId, Alert, AlertKind, Federation, Group, HubId, Instant, MessageId, Name, Notice,
     Settings, TaskId,
@@ -533,6 +533,11 @@ impl<'a> Model<'a> {
         (sender, id): (AgentId, MessageId),
     ) -> Option<[u8; 16]> {
         Some(LoggedClaim::compute_digest(self.agents.get(&recipient)?.name.as_ref()?, sender, id))
+    }
+
+    /// Returns the digest of the stream to the default queue, which all simulated applications use.
+    pub fn compute_stream_digest(&self, sender: AgentId, recipient: AgentId) -> Option<[u8; 8]> {
+        Some(compute_stream_digest(self.agents.get(&recipient)?.name.as_ref()?, sender, 0))
     }
 
     pub fn get_group(&self, home: HubId, group_version: u32) -> Option<&'a Group> {
