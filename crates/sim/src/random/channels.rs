@@ -15,8 +15,8 @@ use zoweave_protocol::AgentId;
 use zoweave_runtime::RequestId;
 
 use super::Driver;
-use crate::Agent;
-use crate::checker::ensure;
+use crate::checker::{Exemption, ensure};
+use crate::{Agent, Simulation};
 
 /// Added to any seed, it runs that seed with a channel.
 pub const CHANNEL_SEED_OFFSET: u64 = 1_000_000_000_000_000;
@@ -36,6 +36,8 @@ pub(super) struct ChannelWorkload {
     /// For each member whose removal was requested, the number of posts at its confirmation.
     removals: BTreeMap<AgentId, Option<usize>>,
     violation: Option<String>,
+    /// Whether bug 4.9 has explained a violation. Only [`Self::check_page_integrity`] applies from then on.
+    has_lost_history: bool,
 }
 
 enum Call {
@@ -67,6 +69,7 @@ impl ChannelWorkload {
             cursors: BTreeMap::new(),
             removals: BTreeMap::new(),
             violation: None,
+            has_lost_history: false,
         }
     }
 
@@ -165,7 +168,7 @@ impl ChannelWorkload {
                     "the refused post {number} was read"
                 );
             }
-            (&Call::Read { after }, Reply::Posts(page)) => self.check_page(agent, after, page)?,
+            (Call::Read { .. }, Reply::Posts(page)) => self.check_page(agent, page)?,
             (Call::Remove { member }, Reply::Channel(_)) => {
                 self.removals.entry(*member).or_default().get_or_insert(self.posts.len());
             }
@@ -174,16 +177,13 @@ impl ChannelWorkload {
         Ok(())
     }
 
-    fn check_page(&mut self, reader: &Agent, after: u64, page: &PostPage) -> Result<(), String> {
-        for post in &page.unverified {
-            ensure!(
-                matches!(
-                    post.reason,
-                    UnverifiedReason::RevokedKey | UnverifiedReason::AuthorUnavailable
-                ),
-                "an honest owner has appended {post:?}"
-            );
-        }
+    /// Checks what no restore excuses: each post is its author's, in order, and each gap is marked.
+    fn check_page_integrity(
+        &self,
+        reader: &Agent,
+        after: u64,
+        page: &PostPage,
+    ) -> Result<(), String> {
         let mut previous_index = after;
         for post in &page.posts {
             ensure!(
@@ -196,12 +196,29 @@ impl ChannelWorkload {
             );
             previous_index = post.index;
         }
+        page.posts.iter().try_for_each(|post| self.find_post_number(post).map(drop))
+    }
+
+    fn find_post_number(&self, post: &Post) -> Result<usize, String> {
+        let number = post.payload.as_text().and_then(|text| text.parse::<usize>().ok());
+        let number = number.filter(|&number| {
+            self.posts.get(number).is_some_and(|record| record.author.id == post.author)
+        });
+        number.ok_or_else(|| format!("its author has not posted {post:?}"))
+    }
+
+    fn check_page(&mut self, reader: &Agent, page: &PostPage) -> Result<(), String> {
+        for post in &page.unverified {
+            ensure!(
+                matches!(
+                    post.reason,
+                    UnverifiedReason::RevokedKey | UnverifiedReason::AuthorUnavailable
+                ),
+                "an honest owner has appended {post:?}"
+            );
+        }
         for post in page.posts.iter().chain(page.unverified.iter().map(|post| &post.claim)) {
-            let number = post.payload.as_text().and_then(|text| text.parse::<usize>().ok());
-            let number = number.filter(|&number| {
-                self.posts.get(number).is_some_and(|record| record.author.id == post.author)
-            });
-            let number = number.ok_or_else(|| format!("its author has not posted {post:?}"))?;
+            let number = self.find_post_number(post)?;
             ensure!(
                 !self.is_removed_before(reader.id, number),
                 "{} has read post {number} after its removal",
@@ -250,20 +267,14 @@ impl Driver {
         calls.into_iter().for_each(|call| _ = self.submit_channel_call(call));
     }
 
-    /// A node and its group that are both restored can use an epoch again, or lose a removal (bug 4.9).
     pub(super) fn check_channel_history(&mut self) -> Result<(), String> {
         self.collect_channel_replies();
-        let Some(ChannelWorkload { violation: Some(detail), agents, .. }) = &self.channel else {
-            return Ok(());
-        };
-        let (detail, model) = (detail.clone(), self.simulation.build_model());
-        let is_exempt = model.is_unprotected_since(agents[0].id, 0)
-            || agents.iter().any(|agent| model.may_have_lost_key_event(agent.id));
-        if !is_exempt {
-            return Err(detail);
+        if let Some(ChannelWorkload { violation: Some(detail), .. }) = &self.channel {
+            return Err(detail.clone());
         }
-        self.count_exemption(crate::checker::Exemption::UnnoticedRestoreOfChannel);
-        self.channel = None;
+        if self.channel.take_if(|workload| workload.has_lost_history).is_some() {
+            self.count_exemption(Exemption::UnnoticedRestoreOfChannel);
+        }
         Ok(())
     }
 
@@ -339,12 +350,28 @@ impl Driver {
         for (request, agent, call) in workload.calls.extract_if(.., is_finished).collect::<Vec<_>>()
         {
             last_reply = self.simulation.wait_for_reply(request);
-            if let Some(Err(detail)) =
-                last_reply.as_ref().map(|reply| workload.check_reply(&agent, &call, reply))
+            let Some(reply) = &last_reply else { continue };
+            if let (&Call::Read { after }, Reply::Posts(page)) = (&call, reply)
+                && let Err(detail) = workload.check_page_integrity(&agent, after, page)
             {
                 workload.violation.get_or_insert(detail);
+            }
+            if let Err(detail) = workload.check_reply(&agent, &call, reply)
+                && !workload.has_lost_history
+            {
+                match may_have_lost_history(&self.simulation, &workload.agents) {
+                    true => workload.has_lost_history = true,
+                    false => _ = workload.violation.get_or_insert(detail),
+                }
             }
         }
         last_reply
     }
+}
+
+/// A node and its group that are both restored can use an epoch again, or lose a removal (bug 4.9).
+fn may_have_lost_history(simulation: &Simulation, agents: &[Agent]) -> bool {
+    let model = simulation.build_model();
+    model.is_unprotected_since(agents[0].id, 0)
+        || agents.iter().any(|agent| model.may_have_lost_key_event(agent.id))
 }
