@@ -95,11 +95,14 @@ impl Simulation {
             model.messages.get_message(index);
         let (mut node_copy, mut hub_copy, mut has_hub_fault) = (None, None, false);
         let mut taken_copies = Vec::new();
-        let (mut has_waited, mut may_have_revoked_endorsement) = (false, false);
+        let (mut has_waited, mut is_endorsable) = (false, false);
+        let (mut has_endorsement, mut may_have_revoked_endorsement) = (false, false);
         let node = Host::Node(model.list_nodes(recipient)[0]);
         let is_copy =
             |header: &EnvelopeHeader| (header.sender, header.message_id) == (sender.id, id);
         for (history_index, observation) in self.history().observations().enumerate() {
+            is_endorsable |= has_waited
+                && matches!(*observation, Observation::Restored { host, .. } if host == Host::Node(sender.node));
             match *observation {
                 Observation::SenderBlocked { sender: blocked, recipient: owner }
                     if (blocked, owner) == (sender.id, recipient) =>
@@ -128,15 +131,18 @@ impl Simulation {
                 // The hub deletes its copy, whichever copy of the recipient's node has taken it.
                 Observation::CopyAccepted { host, header } if is_copy(&header) => {
                     node_copy = (host == node).then_some(header).or(node_copy);
+                    has_endorsement |= is_endorsable && host == node;
                     taken_copies.push(header);
                 }
                 Observation::MessageWaited { message } => has_waited |= message == index,
                 Observation::OperatorActed {
                     node: acting_node,
+                    ref names,
                     action: OperatorAction::PossibleRecovery,
-                    ..
-                } if acting_node == sender.node => {
-                    may_have_revoked_endorsement |= has_waited && node_copy.is_some()
+                } if acting_node == sender.node
+                    && (names.is_empty() || names.contains(&sender.name)) =>
+                {
+                    may_have_revoked_endorsement |= has_endorsement && node_copy.is_some()
                 }
                 Observation::Restored { host, .. } if host == node => node_copy = None,
                 Observation::Restored { host: Host::Hub(_), .. }

@@ -125,9 +125,13 @@ impl Simulation {
 
     /// Whether the application got `sender_restored` before `sender` could have adopted its records.
     fn was_reported_during_recovery(&self, index: MessageIndex, sender: &Agent) -> bool {
-        let mut attached_at = None;
+        let (mut attached_at, mut is_adopted) = (None, true);
         for record in self.history().records() {
+            is_adopted |= attached_at.is_some_and(|time| time + ADOPTION_TIME <= record.time);
             match record.observation {
+                Observation::Restored { host, .. } if host == Host::Node(sender.node) => {
+                    (attached_at, is_adopted) = (None, false)
+                }
                 Observation::Stopped { host, .. } if host == Host::Node(sender.node) => {
                     attached_at = None
                 }
@@ -136,8 +140,7 @@ impl Simulation {
                 }
                 Observation::MessageFinished { message, ref outcome } if message == index => {
                     let reason = outcome.failure.map(|failure| failure.reason);
-                    return reason == Some(FailureReason::SenderRestored)
-                        && attached_at.is_none_or(|time| record.time < time + ADOPTION_TIME);
+                    return reason == Some(FailureReason::SenderRestored) && !is_adopted;
                 }
                 _ => {}
             }
