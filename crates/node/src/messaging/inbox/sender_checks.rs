@@ -49,19 +49,23 @@ pub(super) fn check_sender(
     if let Err(ChainError::Invalid(_)) = chain_result {
         return SenderStatus::Blocked;
     }
-    if is_withheld(services, key, chain)
-        || services.files.get_progress(message.body_number).is_pending()
-    {
+    let (tip, issued_at) = (message.copy.sender_tip, message.copy.notice_issued_at);
+    let awaits_file = services.files.get_progress(message.body_number).is_pending();
+    // A pending check withholds its queue's credit, and the file of a revoked key may never arrive.
+    let is_key_revoked = |services: &mut Services| {
+        let peer = services.pins.get_peer(services.context, key.sender);
+        peer.is_some_and(|peer| peer.tip.sequence_number > tip.sequence_number)
+    };
+    if is_withheld(services, key, chain) || (awaits_file && !is_key_revoked(services)) {
         return SenderStatus::Pending;
     }
     let Services { pins, context, .. } = services;
-    let (tip, issued_at) = (message.copy.sender_tip, message.copy.notice_issued_at);
     let result = match is_retried {
         true => pins.check_last_copy(context, key.sender, tip),
         false => pins.check_stored_copy(context, key.sender, tip, issued_at),
     };
     match result {
-        Ok(_) if chain_result.is_err() => SenderStatus::Pending,
+        Ok(_) if awaits_file || chain_result.is_err() => SenderStatus::Pending,
         Ok(Freshness::Current) => SenderStatus::Valid { renewed_notice: None },
         Ok(Freshness::Renewed(notice)) => SenderStatus::Valid { renewed_notice: Some(notice) },
         Ok(Freshness::Pending) => SenderStatus::Pending,

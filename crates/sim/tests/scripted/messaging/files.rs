@@ -1,7 +1,7 @@
 //! A file is one message. The simulator compares the stored content whenever one is offered.
 
 use zoweave_client::types::{
-    DeliveryKey, FileStatus, MessageKey, PollRequest, RotateRequest, TaskState,
+    DeliveryKey, FileStatus, MessageKey, OpenTaskRequest, PollRequest, RotateRequest, TaskState,
 };
 use zoweave_node::command::{FileAddress, FilesCommand};
 use zoweave_node::{Reply, count_file_rows};
@@ -623,4 +623,31 @@ fn canceled_task_ends_the_transfer_of_its_request() {
     assert_eq!(list_handled_payloads(&simulation, 1), ["later"]);
     assert_eq!(list_files(&mut simulation, 1), []);
     simulation.check_promises().unwrap();
+}
+
+#[test]
+fn lost_files_of_tasks_do_not_withhold_their_senders_credit() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.node_config_mut(1).inbox_capacity = 2;
+    simulation.restart_host(BOB_NODE, StopKind::Graceful);
+    simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+    let backup = simulation.take_backup(ALICE_NODE);
+    simulation.filter_frames(FrameAction::Drop, |sender, _, frame| {
+        sender == ALICE_NODE && iter_parts(&mut frame.clone()).next().is_some()
+    });
+    for name in ["first", "second", "third"] {
+        let payload = build_file_payload(name, 2 * FILE_PART_BYTES);
+        let request = OpenTaskRequest::new(bob.address.clone(), payload);
+        simulation.send_request(&alice, MessageRequest::OpenTask(request));
+        simulation.run_for(SETTLE_TIME);
+    }
+    simulation.restore_host(ALICE_NODE, &backup);
+    simulation.clear_frame_filter();
+    simulation.run_for(SETTLE_TIME);
+    let message = simulation.send_message(&alice, &bob, "exhausts the credit");
+    simulation.assert_delivered(message);
+
+    let message = simulation.send_message(&alice, &bob, "later");
+
+    simulation.assert_delivered(message);
 }
