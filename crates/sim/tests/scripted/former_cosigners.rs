@@ -189,3 +189,12 @@ fn cosigner_that_was_restored_long_before_it_joined_does_not_count_as_restored()
 fn cosigner_counts_as_restored_if_the_version_that_adds_it_may_precede_its_restore() {
     assert!(is_group_restore_reported(Some(Duration::from_secs(5))));
 }
+
+#[test]
+#[should_panic(expected = "bug 96.4: ")]
+fn cosigner_that_caught_up_a_minute_before_it_joined_does_not_count_as_restored() {
+    assert!(
+        !is_group_restore_reported(Some(Duration::from_mins(1))),
+        "bug 96.4: the hub reports a group restore"
+    );
+}

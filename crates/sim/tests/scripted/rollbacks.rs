@@ -7,7 +7,7 @@ use zoweave_client::types::{AgentState, UpdateTaskRequest};
 use zoweave_node::command::IdentityCommand;
 use zoweave_protocol::wire::SessionFrame;
 use zoweave_protocol::wire::session::{Confirmation, Intent};
-use zoweave_protocol::wire::view::{ViewBody, ViewRequest};
+use zoweave_protocol::wire::view::{RollbackCounter, ViewBody, ViewReply, ViewRequest};
 use zoweave_protocol::{Frame, StateVersion, TaskState};
 use zoweave_sim::{
     Agent, Backup, ConsumerMode, FrameAction, Host, LogFact, MessageIndex, MessageRequest,
@@ -522,4 +522,83 @@ fn acting_primary_whose_own_group_has_no_majority_keeps_serving() {
         case_count += 1;
     }
     assert!(case_count > 0);
+}
+
+/// Restores hub 0, kills it after it has installed bob's log, and empties bob's hub just after its next
+/// start. Returns whether bob, whose node only crashed, recovers.
+fn does_second_start_discard_log(is_counter_compared: bool) -> bool {
+    let (mut simulation, alice, bob) = start_pair(2);
+    let (cosigner, cosigner_id) = (Host::Hub(0), simulation.hub_id(0));
+    let backup = simulation.take_backup(cosigner);
+    deliver_message(&mut simulation, &alice, &bob);
+    simulation.run_for(SETTLE_TIME);
+    simulation.filter_frames(FrameAction::Drop, move |_, _, frame| {
+        !is_counter_compared && matches!(frame, Frame::View(frame) if frame.home == cosigner_id)
+    });
+    simulation.restore_host(cosigner, &backup);
+    simulation.run_for(SETTLE_TIME * 3);
+    kill_hosts(&mut simulation, [cosigner, NODE]);
+    drop_view_frames(&mut simulation, |body| matches!(body, ViewBody::FeedReply(_)));
+    simulation.start_host(cosigner);
+    simulation.run_for(SETTLE_TIME);
+
+    simulation.restore_host(HOME, &Backup::default());
+    simulation.clear_frame_filter();
+    simulation.start_host(NODE);
+    wait_for_fence(&mut simulation, &bob) > 0
+}
+
+#[test]
+fn log_that_a_restored_hub_has_installed_outlasts_its_crash() {
+    assert!(!does_second_start_discard_log(true));
+}
+
+#[test]
+#[should_panic(expected = "bug 96.2: ")]
+fn log_that_a_restored_hub_has_installed_outlasts_a_crash_before_its_counter_check() {
+    assert!(!does_second_start_discard_log(false), "bug 96.2: a crash caused a recovery");
+}
+
+/// Empties bob's hub while its reply to an attach is in transit. Returns whether bob recovers.
+fn does_lost_attach_cause_recovery(is_counter_forged: bool) -> bool {
+    let (mut simulation, alice, bob) = start_pair(2);
+    let node = simulation.add_node(1);
+    simulation.start_host(Host::Node(node));
+    let carol = simulation.create_agent(node, "carol");
+    deliver_message(&mut simulation, &alice, &carol);
+    simulation.run_for(SETTLE_TIME);
+    simulation.filter_frames(FrameAction::Drop, |sender, _, frame| {
+        sender == HOME && matches!(frame, Frame::Session(SessionFrame::LoginReplies(_)))
+    });
+    simulation.restart_host(NODE, StopKind::Kill);
+    simulation.run_for(SETTLE_TIME);
+    let forged_counter = RollbackCounter::new(&Simulation::maintainer_key(), u64::MAX);
+    // Carol's node returns its counter before the hub has read the group's.
+    drop_view_frames(&mut simulation, |body| matches!(body, ViewBody::Reply(ViewReply::State(_))));
+    simulation.restore_host(HOME, &Backup::default());
+    simulation.run_for(SETTLE_TIME / 3);
+    simulation.set_frame_filter(move |sender, _, frame| {
+        if let Frame::View(frame) = frame
+            && let ViewBody::Reply(ViewReply::State(state)) = &mut frame.body
+            && sender == Host::Hub(0)
+            && is_counter_forged
+        {
+            state.votes.rollback_counter = Some(forged_counter);
+        }
+        FrameAction::Deliver
+    });
+    simulation.restart_host(Host::Hub(0), StopKind::Kill);
+    simulation.run_for(SETTLE_TIME * 5);
+    wait_for_fence(&mut simulation, &bob) > 0
+}
+
+#[test]
+fn attach_whose_reply_is_lost_with_the_home_hubs_disk_causes_no_recovery() {
+    assert!(!does_lost_attach_cause_recovery(false));
+}
+
+#[test]
+#[should_panic(expected = "bug 96.3: ")]
+fn forged_counter_of_the_only_cosigner_causes_no_recovery() {
+    assert!(!does_lost_attach_cause_recovery(true), "bug 96.3: an intact node has recovered");
 }
