@@ -28,8 +28,8 @@ impl AlertCheck {
         let name = alert.detail.split(' ').nth(1).unwrap_or_default();
         let Some((hub, is_leaving)) = model.find_hub(name) else { return false };
         let notice_time = self.notice_times.get(&(node, hub)).copied().unwrap_or_default();
-        // A hub can send a notice after the node has last heard from it.
-        let min_age = model.settings.notice_ttl / 4;
+        // The node waits for half of `notice_ttl`, and can have missed the renewal after a sixth.
+        let min_age = model.settings.notice_ttl / 3;
         let clock_error = model.clocks.compute_error(model.list_hosts(), 0);
         let gap_end_time = self.gap_end_times.get(&(node, hub));
         is_leaving
