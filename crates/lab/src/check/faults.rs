@@ -77,9 +77,14 @@ impl Intervals {
         self.0.iter().any(|interval| interval.start <= end && start < interval.end)
     }
 
-    /// Returns the latest end of an interval within `start..=end`.
-    pub fn find_last_end(&self, start: Time, end: Time) -> Option<Time> {
-        self.0.iter().map(|interval| interval.end).filter(|time| (start..=end).contains(time)).max()
+    /// Returns how much of `start..end` is outside all intervals.
+    pub fn measure_uncovered(&self, start: Time, end: Time) -> Time {
+        let (mut total, mut position) = (0, start);
+        for interval in &self.0 {
+            total += interval.start.clamp(position, end) - position;
+            position = interval.end.clamp(position, end);
+        }
+        total + end - position
     }
 
     /// Returns the start of each interval that has lasted `duration` by `end`.
@@ -250,5 +255,17 @@ impl Faults {
 
     pub fn has_gap(&self, host: u32, start: Time, end: Time) -> bool {
         self.gaps.get(&host).is_some_and(|gaps| gaps.overlaps(start, end))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn uncovered_time_includes_the_wait_before_and_between_intervals() {
+        let intervals = Intervals(vec![0..15, 30..50, 35..40, 45..60, 70..80, 200..NEVER]);
+        assert_eq!(intervals.measure_uncovered(10, 100), 15 + 10 + 20);
+        assert_eq!(intervals.measure_uncovered(32, 55), 0);
     }
 }

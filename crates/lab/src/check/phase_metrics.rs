@@ -43,9 +43,9 @@ impl Checker<'_> {
             waits.latency.add_value(latency);
             let nodes = [node, index.topology.find_node(recipient)].map(ProcessKey::Node);
             waits.online_latency.add_value(delivered.map(|time| {
-                let outages = nodes.iter().map(|&node| &index.faults.get(node).not_running);
-                let returns = outages.filter_map(|outage| outage.find_last_end(scheduled, time));
-                time - returns.max().unwrap_or(scheduled)
+                let mut outages = Intervals::default();
+                nodes.iter().for_each(|&node| outages.add_all(&index.faults.get(node).not_running));
+                outages.measure_uncovered(scheduled, time.max(scheduled))
             }));
             waits.overhead.add_value(overhead);
             if !is_first_contact {
