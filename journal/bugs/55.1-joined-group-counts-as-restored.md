@@ -21,7 +21,7 @@ A restored federation file may lack a group in which the hub has signed. So the 
 The hub stores when it first caught up in its own group after the restore. If a version that was issued over `max_clock_skew` later adds it to a group, it has lost nothing there.
 That does not apply to a group that has listed it before, since a hub that is added again depends on its former cosigners' replicas ([34.1](34.1-returning-hub-signs-revoked-key.md)).
 
-An earlier version cannot be told from one that the restore has erased, so the hub still counts as restored under it. The simulator's seeds with this symptom are of that kind.
+An earlier version cannot be told from one that the restore has erased, so the hub still counts as restored under it. The simulator's seeds with this symptom are of that kind ([96.4](96.4-recently-restored-cosigner-joins.md)).
 
 ## Tests
 

@@ -56,6 +56,8 @@ which name the cases that [no protocol can avoid](../../docs/guarantees.md#what-
 - [7.13](7.13-unoffered-claims-fail.md) A node's restore fails the claims of its last round trip as `outcome_unknown`, although no handler saw them.
 - [70.3](70.3-late-counter-discards-later-log.md) After a majority's restore, a running node that reconnected late can make the home hub's next restart discard the session log again.
 - [70.4](70.4-retry-matches-expired-import.md) After restores of both nodes, a `retry` fails as `outcome_unknown` if it reuses the expired key of a message that its recipient has lost.
+- [96.2](96.2-second-start-repeats-restore.md) A hub that was rolled back in place, and crashes before its own group has answered, counts as restored again at its next start.
+- [96.3](96.3-forged-counter-discards-log.md) A cosigner that hides its rollback counter counts as restored, so one restore fewer discards the session log.
 - [57.3](57.3-cosigners-restore-fails-crashed-nodes-mail.md) A crashed node's waiting mail fails if a majority of its group is restored while the primary restarts or is among them, even with the backup's disk intact.
 - [34.7](34.7-restore-at-upgrade-fails-mail.md) If a node of 0.1 is restored before its first start with 0.3, the waiting mail of each agent that acted after the backup fails as `outcome_unknown`.
 - [73.6](73.6-stopped-node-depends-on-session-log.md) A stopped node's waiting mail fails if a majority of its group is wiped in turn, each hub before the previous one is ready.
@@ -92,6 +94,7 @@ which name the cases that [no protocol can avoid](../../docs/guarantees.md#what-
 - [7.14](7.14-dishonest-hub-or-flood.md) A group gets no notices once a flood has filled its quota at cosigners with less space than its home hub, and stalls while a member disturbs its views.
 - [47.1](47.1-refused-stream-saturates-link.md) With slow links and disks of a few MiB, a stuck stream can delay another by seconds, or drain at a few messages a minute.
 - [70.2](70.2-withheld-claim-blocks-reused-key.md) A restored sender's message can wait until it expires if it reuses the key of a lost one that its recipient had claimed just before a restart.
+- [96.4](96.4-recently-restored-cosigner-joins.md) A cosigner that joins a group within `max_clock_skew` of its restore counts as restored there, which can withhold its agents until they log in.
 - [72.8](72.8-small-files-exceed-quota.md) Files of up to 256 KiB that a handler does not save exceed `file_quota` for 10 minutes.
 - [93.5](93.5-missing-body-blocks-stream.md) A restored sender's new mail waits 60 s if a restore of a hub or of the recipient has erased the only body of an earlier message in its stream.
 - [93.3](93.3-hub-misuses-aggregation.md) Among more than 129 hubs, a dishonest one can delay a revocation by over a second, and have 1.4 GiB stored beyond its quota.
