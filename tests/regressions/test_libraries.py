@@ -116,10 +116,13 @@ def test_tasks_can_be_read_one_at_a_time(cluster, node, worker_count, task_count
             # The writers fill their windows first.
             await asyncio.sleep(5)
             for task in reversed(tasks):
-                update_counts.append(sum([1 async for _ in task]))
+                update_counts.append(0)
+                # The whole read moves up to 800 MiB, so only a stall is bounded.
+                while await asyncio.wait_for(anext(task, None), 30) is not None:
+                    update_counts[-1] += 1
 
     with suppress(TimeoutError):
-        asyncio.run(asyncio.wait_for(read_tasks(), 60))
+        asyncio.run(read_tasks())
     assert_promise(update_counts == [42] * worker_count * task_count, update_counts)
 
 
