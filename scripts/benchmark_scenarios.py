@@ -31,7 +31,9 @@ def print_report(report: dict[str, Any]) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("lab", type=Path, help="the zoweave-lab program, of this or an earlier release")
+    parser.add_argument(
+        "lab", type=Path, help="the zoweave-lab program, of this or an earlier release"
+    )
     parser.add_argument("scenarios", type=Path, nargs="+")
     arguments = parser.parse_args()
     for scenario in arguments.scenarios:
