@@ -62,7 +62,7 @@ def list_rust_stages(thread_count: int) -> list[Stage]:
 
 def list_stages(core_count: int) -> list[Stage]:
     """Returns the stages in the order of their start."""
-    # The last two stages run in turn, after most others. They write gigabytes, and a sync that takes
+    # The last two stages run in turn, after most others. They write gigabytes, and a sync of
     # 400 ms removes a standby or replaces a primary in any test that runs meanwhile.
     large_core_count = core_count - core_count // 8
     return [
