@@ -47,7 +47,7 @@ impl PageSummary {
         for page in &changes.pages {
             let (key, account) = ((home, agent, page.number), build_account(home));
             io.budget.charge(LOG_JOB, Cost::of_rows(1) + Cost::of_bytes(page.ciphertext.len()));
-            if io.store.contains(&PAGES, &key)
+            if (self.byte_count > 0 && io.store.contains(&PAGES, &key))
                 || io.store.check_admission(&account, page.size_bytes()).is_err()
             {
                 continue;
