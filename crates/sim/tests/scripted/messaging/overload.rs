@@ -73,6 +73,29 @@ fn calls_do_not_wait_for_a_hub_that_takes_nothing() {
 }
 
 #[test]
+fn node_stops_transmitting_to_all_hubs_while_its_own_answers_nothing() {
+    const DELAY: Duration = Duration::from_secs(10);
+    let (mut simulation, alice, bob) = start_pair();
+    let carol = simulation.create_agent(alice.node, "carol");
+    for recipient in [&bob, &carol] {
+        measure_delivery(&mut simulation, &alice, recipient);
+    }
+    let usual_delay = std::mem::replace(&mut simulation.timing_mut().bulk_delay, DELAY..=DELAY);
+    // These 800 messages fit in the initial windows of their paths.
+    for recipient in [&bob, &carol].into_iter().cycle().take(80) {
+        send_burst(&mut simulation, &alice, &build_request(recipient), 10);
+        simulation.run_for(Duration::from_millis(100));
+    }
+    simulation.run_for(DELAY + Duration::from_secs(1));
+    let received_count = simulation.get_hub_status(0).relay.received_count;
+    assert!((100..200).contains(&received_count), "{received_count}");
+
+    simulation.timing_mut().bulk_delay = usual_delay;
+    simulation.run_for(3 * DELAY);
+    assert_eq!(simulation.get_queue_sizes(alice.node).outbox_message_count, 0);
+}
+
+#[test]
 fn backlog_of_a_restarted_or_rotated_sender_does_not_delay_other_mail() {
     for is_rotation in [false, true] {
         let (mut simulation, alice, bob) = start_pair();
