@@ -42,8 +42,8 @@ use crate::{Context, Event};
 #[derive(Default)]
 pub(crate) struct Lookup {
     forwarder: Forwarder,
-    /// The queries for first contacts that exceed their share of a step.
-    waiting_queries: FairQueue<Option<Requester>, Request>,
+    /// The queries for first contacts that exceed their share of a step, each with its deadline.
+    waiting_queries: FairQueue<Option<Requester>, (Instant, Request)>,
     held_queries: HeldQueries,
     popular_agents: PopularAgents,
     answer_cache: AnswerCache,

@@ -82,7 +82,8 @@ impl Lookup {
             {
                 self.route_request(context, witness, broadcast, request);
             } else if self.limiter.open_request(context, link) {
-                self.waiting_queries.push(context.get_requester(link), request);
+                let deadline = context.io.now.monotonic + MAX_NOTICE_WAIT;
+                self.waiting_queries.push(context.get_requester(link), (deadline, request));
             } else {
                 self.queue_status(context, link, query.tag, AnswerStatus::RateLimited);
             }
@@ -95,13 +96,25 @@ impl Lookup {
         witness: &mut Witness,
         broadcast: &Broadcast,
     ) {
-        while !self.waiting_queries.is_empty()
-            && try_charge_first_contact(context)
-            && let Some((_, request @ Request { link, .. })) = self.waiting_queries.pop()
-        {
+        while let Some((_, &(deadline, request))) = self.waiting_queries.peek() {
+            // Its requester would time out before the answer, and so would those behind it.
+            let is_expired = deadline <= context.io.now.monotonic;
+            let has_budget = match is_expired {
+                true => context.io.budget.try_charge(Job("lookup timeouts"), Cost::of_rows(1)),
+                false => try_charge_first_contact(context),
+            };
+            if !has_budget {
+                return;
+            }
+            let Request { link, query, .. } = request;
+            self.waiting_queries.pop();
             self.limiter.close_request(link);
-            if context.links.get_role(link).is_some() {
-                self.route_request(context, witness, broadcast, request);
+            match context.links.get_role(link) {
+                None => {}
+                Some(_) if is_expired => {
+                    self.queue_status(context, link, query.tag, AnswerStatus::RateLimited)
+                }
+                Some(_) => self.route_request(context, witness, broadcast, request),
             }
         }
     }

@@ -46,17 +46,18 @@ struct Window {
 
 impl QueryWindows {
     pub fn add_query(&mut self, home: HubId, tag: u64) {
-        let window = self.windows.entry(home).or_insert_with(|| Window {
-            waiting_tags: VecDeque::new(),
-            in_flight: VecDeque::new(),
-            limit: INITIAL_LIMIT,
-            min_round_trip: Duration::MAX,
-            latest_round_trip: Duration::ZERO,
-            probe: None,
-            is_hub_holding: false,
-        });
+        let window = self.windows.entry(home).or_insert_with(|| Window::new(INITIAL_LIMIT));
         window.waiting_tags.push_back(tag);
         self.hubs_with_waiting_queries.insert(home);
+    }
+
+    /// Keeps the limits that an overload has reduced, since all nodes of a hub change their links together.
+    pub fn remove_all_queries(&mut self) {
+        self.hubs_with_waiting_queries.clear();
+        self.windows.retain(|_, window| {
+            *window = Window::new(window.limit);
+            window.limit < INITIAL_LIMIT
+        });
     }
 
     /// Returns the tags to send now, and discards those for which `is_open` is false.
@@ -131,6 +132,18 @@ impl QueryWindows {
 }
 
 impl Window {
+    fn new(limit: f64) -> Self {
+        Self {
+            waiting_tags: VecDeque::new(),
+            in_flight: VecDeque::new(),
+            limit,
+            min_round_trip: Duration::MAX,
+            latest_round_trip: Duration::ZERO,
+            probe: None,
+            is_hub_holding: false,
+        }
+    }
+
     fn is_full(&self, now: Instant) -> bool {
         let is_overdue = self.in_flight.front().is_some_and(|&(_, time)| time + OVERDUE_AGE <= now);
         self.in_flight.len() as f64 >= if is_overdue { MIN_LIMIT } else { self.limit }
@@ -218,6 +231,10 @@ mod tests {
 
         (0..10).for_each(|tag| windows.record_answer(now, HOME, tag));
         assert_eq!(windows.take_admitted_tags(now, |_| true).len(), MIN_LIMIT as usize);
+
+        windows.remove_all_queries();
+        (100..200).for_each(|tag| windows.add_query(HOME, tag));
+        assert_eq!(windows.take_admitted_tags(now, |_| true), [100, 101]);
     }
 
     #[test]

@@ -558,7 +558,7 @@ impl Resolver {
     /// Repeats every open query on the next link.
     pub fn requeue_queries(&mut self) {
         self.unsent_tags = self.exchanges.keys().copied().collect();
-        self.windows = QueryWindows::default();
+        self.windows.remove_all_queries();
     }
 
     pub fn send_queries(&mut self, context: &mut Context, link: LinkId) {

@@ -7,7 +7,8 @@ use zoweave_client::types::{FailureReason, IdentityStatus, RotateRequest};
 use zoweave_protocol::key_log::RotationKind;
 use zoweave_protocol::wire::LookupFrame;
 use zoweave_protocol::wire::lookup::{
-    Answer, AnswerStatus, MAX_PAGE_LENGTH, MAX_QUERY_COUNT, Query, QueryMode, SubmissionOutcome,
+    Answer, AnswerStatus, MAX_NOTICE_WAIT, MAX_PAGE_LENGTH, MAX_QUERY_COUNT, Query, QueryMode,
+    SubmissionOutcome,
 };
 use zoweave_protocol::{AgentId, Digest, Frame, KeyEvent, Tip};
 use zoweave_runtime::LinkId;
@@ -233,6 +234,29 @@ fn backlog_of_first_contacts_delays_neither_other_queries_nor_another_invitation
     let indexes = [1, 2, 3].map(|tag| tags.borrow().iter().position(|sent| *sent == tag).unwrap());
     assert_eq!(indexes[0], QUERY_COUNT + 2, "the probe is answered last");
     assert!(indexes[1].max(indexes[2]) < QUERY_COUNT / 4, "{indexes:?}");
+}
+
+#[test]
+fn first_contacts_that_have_waited_too_long_are_refused_together() {
+    let (mut simulation, alice, _) = start_federation();
+    let invitation = simulation.create_invitation(ALICE_HUB);
+    let link = join_hub(&mut simulation, invitation).unwrap();
+    let query = Query { mode: QueryMode::AwaitNotice, ..build_query(&simulation, alice.id, None) };
+    simulation.timing_mut().step_delay = SECOND / 4..=SECOND / 4;
+    for _ in 0..64 {
+        simulation.send_frame(link, LookupFrame::Query(vec![query; MAX_QUERY_COUNT]));
+    }
+    simulation.run_for(MAX_NOTICE_WAIT + 3 * SECOND);
+
+    let mut counts = [0, 0];
+    for frame in simulation.take_frames(link) {
+        let Frame::Lookup(LookupFrame::Answer(answers)) = frame else { continue };
+        for answer in answers {
+            counts[usize::from(answer.status == AnswerStatus::RateLimited)] += 1;
+        }
+    }
+    assert_eq!(counts[0] + counts[1], 64 * MAX_QUERY_COUNT);
+    assert!(counts.iter().all(|count| *count > 1000), "{counts:?}");
 }
 
 #[test]
