@@ -51,8 +51,9 @@ class Node:
         wait_until(self.is_ready)
 
     def kill(self) -> None:
-        self.process.kill()
-        self.process.communicate()
+        if self.process.returncode is None:
+            self.process.kill()
+            self.process.communicate()
 
     def is_ready(self) -> bool:
         status = subprocess.run(
@@ -65,6 +66,18 @@ class Node:
         os.waitpid(self.process.pid, os.WUNTRACED)
         shutil.copytree(self.directory / "data", backup_directory)
         self.process.send_signal(signal.SIGCONT)
+
+    @contextmanager
+    def disable_send_records(self) -> Iterator[None]:
+        """Ends with the node killed. A message that waits 600 ms otherwise survives a restore."""
+        secret_path = self.directory / "secrets/rotation.secret"
+        self.kill()
+        (self.directory / "secrets/send-records.keys").unlink()
+        offline_path = secret_path.rename(self.directory / "offline.secret")
+        self.start()
+        yield
+        self.kill()
+        offline_path.rename(secret_path)
 
     def restore_data_from(self, backup_directory: Path) -> None:
         self.kill()

@@ -76,10 +76,11 @@ def test_message_that_a_restored_sender_lost_fails(
 ) -> None:
     alice_node.copy_data_to(tmp_path / "backup")
     bob.start_server()
-    alice.start_sends(bob.address, ["block"])
-    bob.wait_for_records("handled", 1)
-    # Batches are sequential, so this refusal shows that the client has the first send's response.
-    assert alice.send_texts("nobody", ["text"]) == [{"code": "not_found"}]
+    with alice_node.disable_send_records():
+        alice.start_sends(bob.address, ["block"])
+        bob.wait_for_records("handled", 1)
+        # Batches are sequential, so this refusal shows that the client has the send's response.
+        assert alice.send_texts("nobody", ["text"]) == [{"code": "not_found"}]
     alice_node.restore_data_from(tmp_path / "backup")
     assert alice.take_result() == [{"reason": "sender_restored", "may_have_been_processed": True}]
 
