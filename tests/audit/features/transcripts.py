@@ -53,23 +53,31 @@ async def _read_transcript(workload: Workload, agent: Agent, task: JsonObject) -
     pages: list[JsonObject] = []
     cursor = {"agent": agent.name, "task": task["id"], "request_send_id": task["request_send_id"]}
     path = f"{agent.path}/tasks/{task['id']}/transcript?request_send_id={task['request_send_id']}"
-    async for _ in repeat_until(f"the transcript of {task['id']} ends at {agent.name}"):
+    while not any(page["end"] for page in pages if not page["is_repeated"]):
         is_repeated = bool(pages) and random.random() < 0.15
         read_index = random.choice(pages)["index"] if is_repeated else index
-        status, page = await agent.node.call_api(f"{path}&index={read_index}&wait_ms=1000")
-        if status == 404:
+        page = await _read_page(agent, f"{path}&index={read_index}&wait_ms=1000")
+        if page is None:
             break
-        if status != 200:
-            continue
         pages.append(_summarize_page(page) | {"index": read_index, "is_repeated": is_repeated})
         if not is_repeated:
             index = page["next_index"]
             if page.get("end") or random.random() < 0.3:
                 acknowledgement = {"items": [cursor | {"index": index}]}
                 await agent.node.call_until_success("/v1/transcripts/acknowledge", acknowledgement)
-            if page.get("end"):
-                break
+        await workload.sleep_up_to(0.2)
     return pages
+
+
+async def _read_page(agent: Agent, path: str) -> JsonObject | None:
+    """Return the first page with an entry, a gap or the end, or None if the task is lost."""
+    async for _ in repeat_until(f"{path} has an entry at {agent.node.name}"):
+        status, page = await agent.node.call_api(path)
+        if status == 404:
+            return None
+        if status == 200 and any(map(page.get, ("entries", "lost_count", "is_restart", "end"))):
+            break
+    return dict(page)
 
 
 def _summarize_page(page: JsonObject) -> JsonObject:
@@ -103,12 +111,12 @@ async def _serve_requests(workload: Workload, agent: Agent) -> None:
         settlement = "acknowledge"
         if requests[0]["task"].get("state") == "submitted":
             agent.node.add_record("task_attempt", **requests[0]["task"])
-            settlement = await _write_chunks(workload, agent, requests[0], behavior)
+            settlement = await _write_chunks(workload, agent, consumer, requests[0], behavior)
         await consumer.settle_messages(settlement, requests)
 
 
 async def _write_chunks(
-    workload: Workload, agent: Agent, request: JsonObject, behavior: str
+    workload: Workload, agent: Agent, consumer: Consumer, request: JsonObject, behavior: str
 ) -> str:
     """Write the chunks, of which the last is the result. Return the request's settlement."""
     handler_id, chunk_count = uuid.uuid4().hex, int(request["payload"]["text"])
@@ -129,5 +137,5 @@ async def _write_chunks(
         status, _ = await send_with_retries(agent.node, path, update)
         if status != 200:
             break
-        await workload.sleep_up_to(0.03)
+        await consumer.renew_lease()
     return "acknowledge"

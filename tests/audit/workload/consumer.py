@@ -68,6 +68,10 @@ class Consumer:
             self._agent.node.add_record("handled", consumer_started_at=self._started_at, **message)
             self._handler(self._agent, message)
 
+    async def renew_lease(self) -> None:
+        body = {"consumer": self._id, "messages": []}
+        await self._agent.node.call_api("/v1/inbox/acknowledge", body)
+
     async def settle_messages(self, settlement: str, messages: list[JsonObject]) -> None:
         await settle_messages(self._agent.node, self._id, settlement, messages)
 
