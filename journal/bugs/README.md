@@ -442,3 +442,4 @@ components. `scripts/check_bug_index.py --write` generates this page. The
 - [95.1](95.1-channel-read-reports-false-gap.md) A channel's read reports a gap where no post is missing
 - [95.3](95.3-added-member-reads-regained-posts.md) A member that a restored owner adds reads earlier posts
 - [96.1](96.1-lost-task-file-withholds-credit.md) A lost task's file blocks its restored sender's later mail
+- [99.1](99.1-successor-waits-for-replaced-hub.md) A hub's successor waits for the hub that it replaces

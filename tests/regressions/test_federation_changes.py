@@ -7,7 +7,7 @@ import pytest
 
 from harness.checks import wait_until
 from harness.cluster import FEDERATION_FILE, KEY_OPTION
-from harness.process import kill_processes, start_processes
+from harness.process import Process, kill_processes, start_processes
 
 
 def read_version(directory):
@@ -89,3 +89,39 @@ def test_doctor_reports_a_replaced_home_hub(cluster):
 
     wait_for_version([node], read_version(cluster.directory))
     assert "the home hub hub-0-replaced was replaced" in run_doctor()
+
+
+def test_successor_takes_the_agents_of_a_hub_that_no_longer_runs(cluster):
+    # The configured address of hub-0 would also apply to its successor.
+    cluster.environment["ZOWEAVE_PEER_ADDRESSES"] = "{}"
+    old_hub, peer_hub, *_ = cluster.start_hubs(4)
+    node, peer = cluster.start_node("node", old_hub), cluster.start_node("peer", peer_hub)
+    address = node.create_agent("alice")["address"]
+    peer.create_agent("bob")
+    successor = Process(cluster, "hub", "successor")
+    cluster.run_command(
+        "hub",
+        "init",
+        successor.directory,
+        f"--name={old_hub.name}",
+        f"--operator={old_hub.name}",
+        f"--listen=127.0.0.1:{successor.link_port}",
+        f"--admin-listen=127.0.0.1:{successor.http_port}",
+    )
+    invitation = successor.create_invitation()
+    cluster.run_command("node", "fallback", "add", node.directory, "--invitation-file", invitation)
+
+    old_hub.kill()
+    cluster.publish_change("replace-hub", successor.directory / "hub.json")
+    shutil.copy(cluster.directory / FEDERATION_FILE, successor.directory)
+    successor.start().wait_until_ready()
+
+    def has_moved():
+        agent = node.get_agent("alice")
+        return agent["witnessed"] and agent["tip"]["sequence_number"] >= 2
+
+    wait_until(has_moved, "alice has moved", 120)
+    cluster.publish_change("remove-hub", "hub-0-replaced", options=["--abandon-agents"])
+    assert node.get_agent("alice")["address"] == address
+    peer.send_message("bob", address, "hello")
+    assert node.receive_texts(wait_ms=60_000) == ["hello"]

@@ -7,6 +7,8 @@
 //! 4. one cosigner in its own region but in another failure domain, which can be its backup;
 //! 5. without an area: an even spread over regions, then over failure domains;
 //! 6. the hubs with the lowest load.
+//!
+//! A replaced hub gets no new seat. Its key may be lost or stolen, and a new group needs all its members.
 
 use std::cmp::Reverse;
 use std::ops::Range;
@@ -38,6 +40,7 @@ pub(super) struct Assignment<'a> {
 /// A hub's attributes. Each text is replaced by a number, since a comparison covers all pairs of hubs.
 #[derive(Clone, Copy)]
 struct Candidate {
+    is_replaced: bool,
     operator: usize,
     area: Option<usize>,
     region: Option<usize>,
@@ -74,6 +77,7 @@ impl<'a> Assignment<'a> {
         let mut texts = HashSet::default();
         let mut intern_text = |text: String| texts.insert_full(text).0;
         let describe_hub = |hub: &HubEntry| Candidate {
+            is_replaced: file.former_names.iter().any(|former| former.id == hub.id),
             operator: intern_text(hub.operator.clone()),
             area: file.get_area(hub).map(&mut intern_text),
             region: file.get_region(hub).map(&mut intern_text),
@@ -172,6 +176,7 @@ impl<'a> Assignment<'a> {
         let members = self.list_members(home, cosigners);
         ((home + 1..self.hubs.len()).chain(0..home))
             .filter(|hub| !cosigners.contains(hub) && !excluded_hubs.contains(hub))
+            .filter(|&hub| !self.candidates[hub].is_replaced)
             .map(|hub| (self.candidates[hub].compute_rank(&members), hub))
             .min_by_key(|(rank, _)| *rank)
     }
