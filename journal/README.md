@@ -180,6 +180,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [scale-review](scale-review.md) | An independent attempt to break aggregation, the lookup window and the savings for starved machines |
 | [lost-machines-review](lost-machines-review.md) | An independent attempt to break endorsements, watermarks, evacuations and bucket backups |
 | [release-review](release-review.md) | A second reading of the reviewers' own fixes, watermarks, evacuations and the first view after an upgrade |
+| [release-walkthrough](release-walkthrough.md) | The runbooks, examples and packages of 0.4, followed literally |
 | [security-review](security-review.md) | Findings of the security reviews |
 | [design-review](design-review.md) | Duplicated logic, dead code and specification drift |
 | [walkthrough](walkthrough.md) | What a new user and an operator ran into |
