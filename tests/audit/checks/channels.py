@@ -75,11 +75,14 @@ def check_post_gaps(observations: Observations) -> Iterator[Case]:
 
 
 def check_removed_members(observations: Observations) -> Iterator[Case]:
-    """While a removal is confirmed, the member adds no post, and it never reads the others'."""
+    """While a removal is confirmed, the member adds no post, and it never reads the others'.
+
+    A post without an index may have been appended at any later time.
+    """
     reads = group_records(observations["channel_read"], lambda each: (each["agent"], each["text"]))
     posts = group_records(observations["channel_post"], "channel")
     for period in observations["removal_period"]:
         for post in filter(period.contains, posts[period["channel"]]):
-            guest_reads = reads[period["agent"], post["text"]]
+            guest_reads = reads[period["agent"], post["text"]] if post["index"] else []
             has_posted = post["is_guest"] and post["index"] is not None
             yield not (guest_reads or has_posted), [period, *guest_reads, post]
