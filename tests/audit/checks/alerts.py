@@ -1,6 +1,7 @@
 """An alert means what the table in docs/monitoring.md says."""
 
 from collections.abc import Iterator
+from itertools import product
 
 from audit.checks.observations import Case, Observations, get_options, group_records
 from audit.history import Record
@@ -37,6 +38,8 @@ def _is_explained(observations: Observations, alert: Record) -> bool:
             return any(cause.ended_at <= raised_at for cause in causes)
         case "unconfirmed" if not options["may_lose_entries"]:
             return False
+        case "restored" if _repeats_lost_alert(observations, alert, fault_started_at):
+            return True
         case "restored" | "unconfirmed":
             phases = observations["lossless_phase"]
             return not any(phase.started_at < raised_at < phase.ended_at for phase in phases)
@@ -70,6 +73,18 @@ def _is_explained(observations: Observations, alert: Record) -> bool:
 
 def _is_hub(record: Record) -> bool:
     return record.process.startswith("hub-")
+
+
+def _repeats_lost_alert(observations: Observations, alert: Record, fault_started_at: float) -> bool:
+    """Return whether this fault has restored the hub to before a restore of the agent's node."""
+    nodes = {agent.process for agent in observations["agent"] if agent["id"] == alert["agent"]}
+    return _is_hub(alert) and any(
+        hub_restore.process == alert.process
+        and fault_started_at < hub_restore.ended_at < alert["raised_at"]
+        and node_restore.process in nodes
+        and hub_restore["backup_started_at"] < node_restore.ended_at < hub_restore.ended_at
+        for hub_restore, node_restore in product(observations["restore"], repeat=2)
+    )
 
 
 def _has_own_term(observations: Observations, alert: Record) -> bool:
