@@ -50,7 +50,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [federation-changes](federation-changes.md) | Changing groups without consensus |
 | [placement](placement.md) | Majorities within an area, or spread over the areas |
 | [capacity](capacity.md) | Giving large groups large cosigners |
-| [large-group](large-group.md) | What one group with 500,000 agents spends its time on |
+| [large-group](large-group.md) | What one group with 500,000 agents spends its time on, and why it collapsed |
 | [capabilities](capabilities.md) | Extending the protocol without another wire version |
 | [renewals](renewals.md) | Renewing every notice under one certificate |
 | [revocations](revocations.md) | Revocations and blocks that survive a restore |

@@ -46,7 +46,7 @@ In the third row, the first run later fell to 1,000 a second for 15 s, with idle
 | A hub refuses the excess, or grants credit as the receiver | Not built. Most streams hold one message, so nearly each would be sealed twice or need a probe. |
 | A hub holds envelopes in memory for longer | Not built. The link's window then fills with one recipient's mail. |
 | Hubs mark their answers while their input queues | Not built. A hub cannot see what waits in sockets, in its peer's send queue or on a slow link. |
-| A window per link | Not built. One slow hub would block the others' mail. |
+| A window per link | One slow hub would block the others' mail. It was added later, only while the link's own hub is overloaded ([large-group.md](large-group.md#the-collapse-traced)). |
 | A delay-based window per link, hub and class | Chosen. It needs no frame, and sees every queue. |
 | Refusals at the API | Kept for one slow queue, and as the last resort. With thousands of recipients each refusal costs almost as much as an acceptance. |
 | Admit a call later | Not built. A token's revocation, a stop and the order of refusals would all have to apply across steps. |
@@ -99,4 +99,4 @@ Batching works; what grew with the starvation was the work of reconnecting. A st
 - No run had idle cores beside a saturated hub, which is where `control` must stay under 250 ms.
 - A hub's stored envelopes have fixed windows, not congestion windows.
 - A change of the primary wakes every queue in one step.
-- Invitations take turns by frames, not by bytes. Only a unit test covers that.
+- Invitations take turns of 64 KiB, or of one larger frame. Only unit tests cover that.
