@@ -76,10 +76,10 @@ One build had a switch for each change. The warm variant has 150 recipients and 
 | | First contacts, 4,400 offered | Warm, 6,200 offered | `cold-overload`, 6,900 offered |
 |---|---|---|---|
 | Before | 0 | 530; receipts lag 13 to 23 s | 250 and 380 for 10 s, then 1,660 and 2,270 |
-| All changes | 1,090; receipts lag 0.4 s | 1,520; 0.3 s | 2,650; 0.3 s |
+| All changes | 1,090, and 1,420 in the final build; receipts lag 0.4 s | 1,520; 0.3 s | 2,650; 0.3 s |
 | Without: receipts go first | 700 and falling; the lag grows to 5 s | | |
 | Without: 250 first contacts per step | 950 | | |
-| Without: one window for a node's own hub | 1,120 | 610 | |
+| Without: one window for a node's own hub | 1,120 | 620 | |
 | Without: envelopes wait only for earlier control frames | 1,420 | 540, without the previous change too | |
 
 So the last change gains nothing once the others keep the control queue short, and may cost. We keep it, since no other control traffic can then stop mail.
@@ -107,7 +107,8 @@ Three alternating runs against `8b39fbbc`, shortened and scaled to 8 cores. Othe
 | `first-contacts`: p50 | 27, 19, 19 | 41, 26, 17 |
 | The same: p99 | 1,680, 42, 47 | 582, 78, 63 |
 
-CPU times are equal within their spread. Only the fan-out's median is worse in every run, by 11 to 22%.
+CPU times are equal within their spread. Three figures are worse in every pair of runs: the medians of the fan-out and of 2,000 first contacts a second, by 11 to 22%,
+and the p99 of `hot-hub-overload`'s `normal` traffic, by 38, 2 and 0.4%.
 
 ### What stands in the way of 25,000 a second
 
