@@ -69,3 +69,21 @@ All ran at load averages of up to 450. None was a collision between stages.
 | The audit's `check_outbox_durability`, once | [19.3](bugs/19.3-recovery-fails-untransmitted-messages.md): three hubs were restored, and a node with untransmitted messages crashed. It can recur. |
 | `network_of_another_file_delays_the_links_and_is_not_overhead`, once | It counted no syncs, probably because `/metrics` took over the lab's timeout of 1 s. Not fixed. |
 | `test_resumed_worker_skips_the_answer_to_another_attempt`, once | The task had no result after 120 s. The cause is unknown. |
+
+## Before release 0.4
+
+The stages on real processes ran two or three times each, at load averages of 100 to 300.
+
+| Failure | Cause |
+|---|---|
+| `test_node_of_a_late_hub_fails_over_and_keeps_its_session_log` | [91.1](bugs/91.1-switch-replaces-late-hubs-backup.md). Fixed. |
+| `test_message_that_a_restored_sender_lost_fails`, 1 run in 30 | After 600 ms the message has a send record, and survives the restore. The test now disables them. The other 100 or so client tests with a restore also pass with 1.5 s before it. |
+| `tokens_and_secrets_follow_the_active_replica` | The standby had lagged by 400 ms and was removed. The takeover tests now check its membership just before their fault. The lab's `replica-loss` does not, so this may be why one of its runs never drained. |
+| `crash_of_nodes_together_with_their_hubs_is_no_restore` | An emergency rotation met a lost link, which is a recovery. The crashed hubs' agents now rotate routinely. |
+| `test_tasks_can_be_read_one_at_a_time` | Its timeout required 15 MiB/s. It now bounds each stall. |
+| `cloned_identity` and `slow_disk_and_throttled_cpu_delay_messages_until_they_heal`, once each | Messages took over 1 s without a fault. Not changed. |
+| `test_resumed_worker_skips_the_answer_to_another_attempt`, and two others that pause a process | The paused process got SIGHUP when the shell that had started the run in the background ended. That may explain the earlier failure too. |
+
+The regressions and the clients' tests write the most, and now run in turn after the other stages. By the stages' durations that adds up to five minutes.
+
+`slow_hub_in_a_large_federation…` is deterministic, but any change of the random sequence draws it anew. From reading the code: each of its 47 dialers searches for a transit hub by itself, with a growing backoff, and none learns which hub has worked for another.
