@@ -76,6 +76,8 @@ def check_message_order(observations: Observations) -> Iterator[Case]:
         for outcome in observations["outcome"]
         if outcome["state"] == "pending"
     }
+    # docs/api.md: a busy owner gets its task's update beyond `max_in_flight`, ahead of other mail.
+    overtaking_updates = {offer["number"] for offer in observations["busy_owner_offer"]}
     streams = group_records(
         (message for message in observations["handled"] if sends[message["number"]]),
         lambda run: (run["sender"], run["agent"], sends[run["number"]][0].data.get("queue")),
@@ -89,6 +91,8 @@ def check_message_order(observations: Observations) -> Iterator[Case]:
                 and second_send.started_at < clone.ended_at
                 for clone in observations["clone"]
             )
+            if first["number"] in overtaking_updates and not second.data.get("task"):
+                continue
             if not may_be_inherited_claim and all(
                 (attempt.store, second["number"]) in outbox_entries
                 for attempt in sends[first["number"]]

@@ -144,7 +144,11 @@ def _split_call(call: Record) -> Iterator[tuple[str, JsonObject]]:
             yield event["type"], event.get("alert", event)
     elif path == "/v1/inbox":
         for message in response["messages"]:
-            yield "offer", {"number": message["payload"].get("json", {}).get("number")}
+            number = message["payload"].get("json", {}).get("number")
+            yield "offer", {"number": number}
+            is_update = message.get("task") and message["task"].get("state") != "submitted"
+            if is_update and len(response["messages"]) > call["body"].get("max_in_flight", 1):
+                yield "busy_owner_offer", {"number": number}
     elif path == "/v1/alerts":
         yield from (("alert", alert) for alert in response)
     elif path == "/v1/batch/outcomes":
