@@ -22,11 +22,15 @@ def check_signed_tips(observations: Observations) -> Iterator[Case]:
 
 
 def check_served_tips(observations: Observations) -> Iterator[Case]:
-    """No client gets a notice for a tip shorter than one that was signed before it asked."""
+    """No client gets a notice for a tip shorter than one that was signed before it asked.
+
+    A lost hub that is cut off cannot know the tips that another hub has signed since.
+    """
     signed_tips = group_records(_list_signed_tips(observations), "id")
     for answer in observations["identity"]:
         if answer["status"] == "verified":
-            yield from _compare_tips(answer, answer.started_at, signed_tips[answer["id"]])
+            time = _find_isolation_start(observations, answer) or answer.started_at
+            yield from _compare_tips(answer, time, signed_tips[answer["id"]])
 
 
 def check_known_agents(observations: Observations) -> Iterator[Case]:
@@ -73,6 +77,15 @@ def check_early_attachments(observations: Observations) -> Iterator[Case]:
         for agent in observations["agent"]:
             if agent.process == period["node"] and period.contains(agent):
                 yield agent["state"] != "attached", [period, agent]
+
+
+def _find_isolation_start(observations: Observations, answer: Record) -> float | None:
+    """Return when the hub was cut off, if it answers in a partition that evacuates it."""
+    for evacuation in observations["evacuation"]:
+        for partition in filter(evacuation.contains, observations["partition"]):
+            if evacuation["lost_hub"] == answer.process and partition.contains(answer):
+                return partition.started_at
+    return None
 
 
 def _list_signed_tips(observations: Observations) -> list[Record]:
