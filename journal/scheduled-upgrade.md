@@ -70,6 +70,7 @@ The gap is each flow's longest time without a message, among the operators who s
 | 5 s | 2 | 10 s | | One group waited for the late hubs. | | |
 | 15 s | 2 | 4 s | 17.8 s | 20.8 s | 18,803 | 0 |
 | 15 s | 2 | 10 s | 19.2 s | 24.4 s | 18,075 | 0 |
+| 13 s and a suspension of 2 s, with a debug build whose migration took 2.9 s | 2 | 10 s | 21.3 s | 26.5 s | 16,102 | 0 |
 
 Each gap is mostly the hubs' delay and the skew. The large hub's store of 100 MB migrated in 0.6 s.
 
