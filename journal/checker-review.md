@@ -46,6 +46,31 @@ Each tightened rule of the simulator has a test in `crates/sim/tests/scripted/lo
 | `28ecd26b` moved the test of an oversized A2A response. | `test_gateway_files.py` asserts the same failure, for each half. |
 | `9d92769a` reads a worker's output during its retirement, not after it. | The behavior changed, as the changelog says. Output is still lost with `--discard-output`. |
 
+## Later changes
+
+A second model, which had written none of them either, read these with the same question.
+
+| Change | Newly accepted | Verdict |
+|---|---|---|
+| `c1583b46`: the exemption `RepetitionBelowWatermark` | `outcome_unknown` for any sender whose node was ever restored, once the recipient had imported any watermark | Wider than the guarantees. **Narrowed** to a watermark of that stream, with a fence below the sender's. |
+| `9abbd3d8`: the exemption `UnnoticedRestoreOfChannel` | Any violation of the run, also a forged post, an unmarked gap, or one from before the restore | **Narrowed**: the restore must precede the violation, and excuses no forged post, disorder or unmarked gap. `3cc8f858` only documents it, and adds an audit. |
+| `7099c56a`: the exemption `RevokedEndorsement` | A missing dead letter after an emergency rotation of any agent of the node, if the recipient had any copy | The commit added this limit to the guarantees. **Narrowed** to what they say: the sender's own rotation, after a copy that followed its restore. |
+| `2edc3236`: an early `sender_restored` may stay | That outcome within a second of any attach, or before it | Right, since P4 forbids a changed outcome, and the message must still be processed. **Narrowed** to the first second of an attach after a restore. |
+| `e40ee811`: the alerts `evacuation` and `move_required` | Either, after a quarter of `notice_ttl` without a notice | New kinds. The protocol and the audit need a third. **Narrowed** to that. |
+| `2095d411` | That alert within a second after a notice that ended a gap of half of `notice_ttl` | As strict: the node decided before the notice could arrive. |
+| `91626778` | `task_ended` after a task's `invalid_delegation` | As strict, since that event now needs an ended delegation. |
+| `44c82199`, `71eae6ee` | Nothing | Stricter. `MailForLostSubAgent` replaces a lifetime that hid all such mail. |
+| `6a7cb0f9`: the lab's `online_latency_ms` | Any wait before a node's last outage, since it counted from that node's return | **Narrowed**: only the outage is subtracted. The figures of `fleet/platform` up to `8b39fbbc` have the old definition. Its other change impairs a node on another host than its hub's during a partition, which is right. |
+| `e0cef906` | A process that shares a busy core counts as slowed down. | As for the other slowdowns. It affects one report, and no promise. |
+| `d8ea20cc` removed hub 21 from `limits/starved-hubs`. | A group with three starved cosigners, which missed the bound | A lighter scenario. **Restored** as `limits/starved-cosigners`, with the same bound. It [does not pass](starved-machines.md#three-starved-cosigners). |
+| `bc453775`: `prevent_failover` spares the latest proposer. | Nothing | It changes a fault that never ended, and no check. |
+| `9c95255a`, `915729bf` | Nothing | The first has the original bound of 1,875 again, and checks each grant. The second runs 12 timings. |
+| `d036347b` | Nothing | The expected failure stays, with its node at the other hub, and the fixed case is a new test. |
+| `e2c29413`, `333ed13e`, `d0803630` | Nothing | They only add tests, and update wire snapshots. |
+| `601a1bd1`, `a6767f29` | Nothing | They change no test or checker. We did not review their product code. |
+
+The narrowed rules have no tests of their own with constructed histories, except `online_latency_ms`. The sweeps below used them from `95f8024e` on.
+
 ## The promises
 
 [promises-against-0.3](promises-against-0.3.md) lacked 70.1, the wider form of 57.3 and two losses of privacy. These histories ran on the processes of both releases, with six hubs:

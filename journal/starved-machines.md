@@ -60,6 +60,13 @@ From 5 s after that scenario's fault on, the handler's p99 was 29 ms, against 1,
 **A handover has a price when the nodes are starved too.** Each node then resumes 2,500 agents, which took over a second on a fiftieth of a core. That run's p99 was 2.3 s, against 0.8 s for 0.3, which never handed over.
 This is the one case in which we found a worse tail than 0.3's. It may explain the runs on 40 machines too: time that a host takes counts as pauses, and hub 0's machine lost up to 28%.
 
+## Three starved cosigners
+
+`limits/starved-cosigners` is the scenario's original form, in which one peer has three of the four starved hubs as cosigners. **It does not pass.** Every message was delivered and no promise broke, but the handler's p99 was 232, 1,280, 1,900
+and 158 ms, against the bound of 150. `starved-hubs` had 36 ms just before the last of those runs. All ran at `8b39fbbc` on 8 cores of a busy machine.
+
+That peer's confirmations need four of six members, and so one starved hub. A handover cannot help, since it changes only the primary. The group would have to replace a cosigner, which only an operator can.
+
 ## Saturated machines
 
 10 hubs and 167 nodes at 260 messages a second want 2.8 cores. Their handler's p50 and p99 on 3 cores were 58 and 169 ms with 0.3, and 19 and 110 before. On 2 cores they were 1.8 and 3.5 s, against 1.3 and 2.7.
