@@ -442,3 +442,23 @@ fn withheld_claim_with_an_ended_chain_fails_at_its_expiry() {
     assert_eq!((failure.reason, failure.may_have_been_processed), (FailureReason::Expired, true));
     simulation.check_promises().unwrap();
 }
+
+#[test]
+fn expired_claim_with_an_ended_chain_blocks_no_later_message() {
+    let Deployment { mut simulation, organization, alice, bob } = Deployment::start();
+    let ttl = Duration::from_secs(20);
+    simulation.set_consumer_mode(1, ConsumerMode::Hold);
+    send_with_ttl(&mut simulation, &alice, &bob, ttl);
+    simulation.run_for(SETTLE_TIME);
+    simulation.revoke_delegation(&organization, &alice);
+    simulation.run_for(SETTLE_TIME);
+    simulation.restart_host(BOB_NODE, StopKind::Kill);
+    simulation.run_for(2 * ttl);
+    simulation.set_chain(&alice, None);
+
+    let message = simulation.send_message(&alice, &bob, "later");
+    simulation.run_for(ttl);
+
+    assert_eq!(simulation.history().count_handler_runs(message), 1);
+    simulation.check_promises().unwrap();
+}
