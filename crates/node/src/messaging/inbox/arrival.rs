@@ -9,6 +9,7 @@ use zoweave_protocol::{EnvelopeHeader, Failure, FailureReason, Timestamp};
 
 use super::admission::{Admission, Capacity, exceeds_finished_share};
 use super::backlog::Backlog;
+use super::dead_letters::has_failed_without_body;
 use super::logged_claims::{delete_superseded_import, may_have_lost_claim};
 use super::mailbox_barriers::MailboxBarriers;
 use super::pruning::{delete_record, may_have_been_skipped, may_have_pruned_first_send};
@@ -53,7 +54,9 @@ impl Recorder<'_> {
         let disposition = self.record_copy(services, key, accepted);
         for replaced in replaced_copies {
             self.backlog.resealing_timers.record_progress(key.sender, services.now().monotonic);
-            if !matches!(disposition, Some(Disposition::Rejected { .. })) {
+            if !matches!(disposition, Some(Disposition::Rejected { .. }))
+                && !has_failed_without_body(services.store(), key)
+            {
                 self.superseded_copies.delete_replaced(services.store_mut(), replaced);
             }
         }

@@ -23,8 +23,9 @@ use super::dispatch::build_received_message;
 use super::sender_checks::{SenderStatus, check_sender};
 use super::superseded_copies::{SupersededCopies, list_superseded_copies};
 use super::tables::{
-    DEAD_LETTER_EXPIRY, DEAD_LETTERS, DeadLetterKey, InboxKey, InboxMessage, REPORTED_CLAIMS,
-    State, StoredBody, StoredDeadLetter, UNCHECKED_RETRIES, UNFINISHED, delete_body, read_body,
+    DEAD_LETTER_EXPIRY, DEAD_LETTERS, DeadLetterKey, FINISHED, InboxKey, InboxMessage,
+    REPORTED_CLAIMS, State, StoredBody, StoredDeadLetter, UNCHECKED_RETRIES, UNFINISHED,
+    delete_body, read_body,
 };
 use crate::messaging::expiry::ExpiryIndex;
 use crate::messaging::services::Services;
@@ -164,6 +165,16 @@ pub(super) fn may_be_lost(services: &mut Services, key: InboxKey, message: &Inbo
     let peer = services.pins.get_peer(services.context, key.sender);
     peer.is_some_and(|peer| message.copy.sender_tip.sequence_number < peer.fence)
         && !mutation::is_removed(Rule::StrandedMessageIsReported)
+}
+
+/// Whether `key` has failed as `outcome_unknown` without a verified dead letter, as an endorsement that
+/// overtakes its body can. A superseded copy may then have the only body.
+pub(super) fn has_failed_without_body(store: &Store, key: InboxKey) -> bool {
+    store.get(&FINISHED, &key).is_some_and(|finished| {
+        finished.result.is_err_and(|failure| failure.reason == FailureReason::OutcomeUnknown)
+            && (store.get(&DEAD_LETTERS, &(key, finished.send.id)))
+                .is_none_or(|dead_letter| dead_letter.message.is_stranded())
+    })
 }
 
 /// Whether a dead letter shares the body of `message`.

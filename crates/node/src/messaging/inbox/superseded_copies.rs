@@ -16,7 +16,9 @@ use zoweave_runtime::store::AdmissionError;
 use super::arrival::add_file;
 use super::arrival::build_link;
 use super::backlog::{Backlog, build_unverified_account};
-use super::dead_letters::{has_dead_letter, may_be_lost, withdraw_dead_letter};
+use super::dead_letters::{
+    has_dead_letter, has_failed_without_body, may_be_lost, withdraw_dead_letter,
+};
 use super::send_comparison::{RecordedSend, SendRelation};
 use super::sender_checks::is_blocked;
 use super::tables::{
@@ -202,7 +204,8 @@ fn is_recorded(
 ) -> bool {
     let (key @ InboxKey { agent, sender, id }, store) = (header.into(), services.store());
     let records = [
-        store.get(&FINISHED, &key).map(|finished| (finished.send, finished.expires_at)),
+        (store.get(&FINISHED, &key).filter(|_| !has_failed_without_body(store, key)))
+            .map(|finished| (finished.send, finished.expires_at)),
         backlog.get_unfinished(store, key).map(|message| (message.send, message.copy.expires_at)),
     ];
     let claim = services.build_claim(agent, sender, id, header.expires_at);

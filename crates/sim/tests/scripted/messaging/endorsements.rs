@@ -390,3 +390,30 @@ fn message_that_was_delivered_before_the_restore_runs_once() {
     assert_delivered_in_order(&mut simulation, &messages, REPORT_TIME);
     assert_eq!(list_handled_payloads(&simulation, 1), ["0", "1", "2"]);
 }
+
+#[test]
+fn body_that_follows_its_failed_endorsement_becomes_a_dead_letter() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.stop_host(BOB_NODE, StopKind::Kill);
+    simulation.lose_session_log(1);
+    simulation.run_for(REPORT_TIME);
+    let backup = simulation.take_backup(ALICE_NODE);
+    let payload = "x".repeat(1 << 20);
+    simulation.send_message(&alice, &bob, payload.clone());
+    simulation.run_for(4 * WAIT_TIME);
+    restore_node(&mut simulation, &alice, &backup);
+    simulation.run_for(REPORT_TIME);
+    simulation.filter_frames(FrameAction::Hold, |_, receiver, frame| {
+        receiver == BOB_NODE && matches!(frame, Frame::Relay(RelayFrame::BackgroundTransfer(_)))
+    });
+
+    // Bob recovers without an entry, so the endorsement fails as `outcome_unknown`.
+    simulation.start_stopped_hosts();
+    simulation.run_for(2 * WAIT_TIME);
+    simulation.clear_frame_filter();
+    simulation.run_for(REPORT_TIME);
+
+    assert!(list_handled_payloads(&simulation, 1).is_empty());
+    assert!(list_unverified_payloads(&mut simulation) == [payload], "the body is lost");
+    simulation.check_promises().unwrap();
+}
