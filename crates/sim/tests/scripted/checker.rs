@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use zoweave_client::types::{EventData, OpenTaskRequest};
-use zoweave_protocol::{Alert, AlertKind, Instant, Timestamp};
+use zoweave_protocol::{Alert, AlertKind, FailureReason, Instant, Timestamp};
 use zoweave_sim::checker::{Violation, check_history};
 use zoweave_sim::history::Record;
-use zoweave_sim::{Backup, Host, MessageRequest, Observation, Options, Simulation};
+use zoweave_sim::{Backup, Host, MessageRequest, Observation, Options, Simulation, StopKind};
 
 pub fn check_observations(
     simulation: &Simulation,
@@ -67,4 +67,34 @@ fn task_that_ends_after_its_deadline_is_a_violation() {
     let violation =
         check_history(&records, simulation.federation(), simulation.settings()).unwrap_err();
     assert!(violation.detail.ends_with("after its deadline"), "{violation}");
+}
+
+#[test]
+#[should_panic(expected = "bug 96.7: ")]
+fn unknown_recipient_from_before_the_report_of_a_group_restore_is_no_violation() {
+    let options = Options { hub_count: 2, node_hubs: vec![0, 1], ..Options::default() };
+    let mut simulation = Simulation::start(options);
+    let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
+    simulation.stop_host(Host::Node(1), StopKind::Kill);
+    let hubs = [0, 1].map(Host::Hub);
+    hubs.into_iter().for_each(|hub| simulation.restore_disk(hub, &Backup::default()));
+    hubs.into_iter().for_each(|hub| simulation.start_host(hub));
+    let message = simulation.send_message(&alice, &bob, "hello");
+    let failure = simulation.wait_for_outcome(message).failure.unwrap();
+    assert_eq!(failure.reason, FailureReason::UnknownRecipient);
+    simulation.check_promises().unwrap();
+
+    // The hub reports the restore while its answer is in transit.
+    let mut records = simulation.history().records().to_vec();
+    let is_outcome =
+        |record: &Record| matches!(record.observation, Observation::MessageFinished { .. });
+    let index = records.iter().rposition(is_outcome).unwrap();
+    let observation = build_alert(1, AlertKind::ColdStart, "its cosigners were restored together");
+    records.insert(index, Record { time: records[index].time, observation });
+    let result = check_history(&records, simulation.federation(), simulation.settings());
+
+    assert!(
+        !result.is_err_and(|violation| violation.detail.contains("unknown_recipient")),
+        "bug 96.7: the checker knows no cause"
+    );
 }

@@ -454,3 +454,32 @@ fn recovery_removes_a_task_request_that_awaits_its_predecessor() {
 
     assert_eq!(count_waiting(&mut simulation), 0);
 }
+
+#[test]
+#[should_panic(expected = "bug 96.7: ")]
+fn checker_accepts_a_lost_claim_of_a_message_that_its_sender_has_lost() {
+    let (mut simulation, alice, bob) = start_pair();
+    let backups = [ALICE_NODE, BOB_NODE].map(|node| simulation.take_backup(node));
+    simulation.filter_frames(FrameAction::Drop, |_, receiver, frame| {
+        receiver == BOB_NODE && matches!(frame, Frame::Session(SessionFrame::ConfirmVersions(_)))
+    });
+    let message = simulation.send_message(&alice, &bob, "claimed");
+    simulation.run_for(3 * SETTLE_TIME);
+    let later_backup = simulation.take_backup(ALICE_NODE);
+    simulation.stop_host(BOB_NODE, StopKind::Kill);
+    simulation.clear_frame_filter();
+    simulation.isolate_host(ALICE_NODE);
+    simulation.restore_host(ALICE_NODE, &backups[0]);
+    simulation.run_for(4 * SETTLE_TIME);
+    simulation.heal_partitions();
+    assert_failed(&mut simulation, message, FailureReason::SenderRestored, true);
+    simulation.wait_for_state(&alice, AgentState::Attached);
+    restore_node(&mut simulation, &bob, &backups[1]);
+    simulation.run_for(REPORT_TIME);
+    restore_node(&mut simulation, &alice, &later_backup);
+    simulation.run_for(REPORT_TIME);
+
+    let result = simulation.check_held_mail(&[alice, bob]);
+
+    assert!(result.is_ok(), "bug 96.7: {result:?}");
+}

@@ -272,3 +272,24 @@ fn message_to_a_lost_sub_agent_fails_after_its_lifetime() {
     simulation.run_for(LIFETIME);
     assert!(simulation.get_result(message).is_some(), "bug 87.5: the message waits");
 }
+
+#[test]
+#[should_panic(expected = "bug 96.6: ")]
+fn later_backup_repeats_no_message_of_a_lost_sub_agent() {
+    let (mut simulation, alice, bob) = start_pair();
+    let earlier_backup = simulation.take_backup(ALICE_NODE);
+    let lost = simulation.create_sub_agent(&alice, "lost", LIFETIME);
+    simulation.set_consumer_mode(0, ConsumerMode::Hold);
+    let message = simulation.send_message(&bob, &lost, "once");
+    simulation.run_for(SETTLE_TIME);
+    let later_backup = simulation.take_backup(ALICE_NODE);
+    simulation.restore_host(ALICE_NODE, &earlier_backup);
+    simulation.set_consumer_mode(0, ConsumerMode::Acknowledge);
+    simulation.run_for(LIFETIME / 2);
+
+    simulation.restore_host(ALICE_NODE, &later_backup);
+    simulation.run_for(4 * SETTLE_TIME);
+
+    let run_count = simulation.history().count_handler_runs(message);
+    assert_eq!(run_count, 1, "bug 96.6: the handler ran again");
+}
