@@ -34,6 +34,8 @@ components. `scripts/check_bug_index.py --write` generates this page. The
 - [96.2](96.2-second-start-repeats-restore.md) A hub that crashes just after its restore counts as restored again
 - [96.3](96.3-forged-counter-discards-log.md) A cosigner that hides its counter makes one restore count as a majority's
 - [96.4](96.4-recently-restored-cosigner-joins.md) A cosigner that joins a group soon after its restore counts as restored there
+- [96.6](96.6-later-backup-repeats-sub-agents-message.md) A second restore, to a later backup, repeats a lost sub-agent's message
+- [96.7](96.7-checker-rejects-stated-limits.md) The simulator fails some runs that stay within the stated limits
 
 ## Partly fixed
 
@@ -442,4 +444,6 @@ components. `scripts/check_bug_index.py --write` generates this page. The
 - [95.1](95.1-channel-read-reports-false-gap.md) A channel's read reports a gap where no post is missing
 - [95.3](95.3-added-member-reads-regained-posts.md) A member that a restored owner adds reads earlier posts
 - [96.1](96.1-lost-task-file-withholds-credit.md) A lost task's file blocks its restored sender's later mail
+- [96.5](96.5-ended-chain-blocks-later-mail.md) A stored claim whose chain has ended blocks its sender's later mail
+- [96.8](96.8-failed-endorsement-drops-body.md) A body that follows its failed endorsement is dropped
 - [99.1](99.1-successor-waits-for-replaced-hub.md) A hub's successor waits for the hub that it replaces

@@ -31,6 +31,7 @@ which name the cases that [no protocol can avoid](../../docs/guarantees.md#what-
 
 - [4.9](4.9-session-log-of-a-rolled-back-majority.md) A handler can run twice if its node is restored while a majority of its group is rolled back in place, and no running node of those hubs has a later counter.
 - [70.1](70.1-partly-marked-rollback-runs-twice.md) The same can happen if only some of that majority are rolled back in place, and the others are restored with `hub restore`. Release 0.3 noticed more of these cases.
+- [96.6](96.6-later-backup-repeats-sub-agents-message.md) A sub-agent's running handler can run again if its node is restored to before that sub-agent, and then to its latest state.
 - [87.9](87.9-owner-repeats-post-to-restored-reader.md) A channel's dishonest owner can repeat a post to a member whose node has lost it in a restore.
 - [7.14](7.14-dishonest-hub-or-flood.md) A handler runs twice if a dishonest hub hides its node's restore, and a hub together with a thief can report a false `delivered`.
 - [4.13](4.13-memory-snapshot.md) A message is offered again if a memory snapshot of its node resumes, unless its clocks show a gap of over 30 s.
@@ -108,3 +109,4 @@ which name the cases that [no protocol can avoid](../../docs/guarantees.md#what-
 
 - [8.6](8.6-export-without-receipts.md) `log verify` rejects the exported log of an agent whose hub was removed before it gave its receipts.
 - [38.1](38.1-slow-clock-delays-expiry.md) A node that starts with a slow clock reports an expiry late, by up to the smaller of its downtime and the clock's error.
+- [96.7](96.7-checker-rejects-stated-limits.md) The simulator fails about one seed in 15,000 whose run stays within the stated limits.
