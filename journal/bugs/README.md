@@ -446,4 +446,5 @@ components. `scripts/check_bug_index.py --write` generates this page. The
 - [96.1](96.1-lost-task-file-withholds-credit.md) A lost task's file blocks its restored sender's later mail
 - [96.5](96.5-ended-chain-blocks-later-mail.md) A stored claim whose chain has ended blocks its sender's later mail
 - [96.8](96.8-failed-endorsement-drops-body.md) A body that follows its failed endorsement is dropped
+- [96.9](96.9-owner-proof-waits-for-renewal.md) A drained hub withholds a notice for hours after its group's restore
 - [99.1](99.1-successor-waits-for-replaced-hub.md) A hub's successor waits for the hub that it replaces

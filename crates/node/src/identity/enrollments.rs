@@ -5,7 +5,7 @@
 //!
 //! An overdue notice is enrolled after 5 s. While 128 enrollments are unanswered, an idle agent waits its
 //! turn after an emergency rotation, and that call does not wait for the notice. `NeedEvents` repeats an
-//! enrollment at once, and after `NeedOwnerProof` the next one carries the proof.
+//! enrollment at once, and `NeedOwnerProof` queues one with the proof.
 
 use std::time::Duration;
 
@@ -232,8 +232,10 @@ impl Identity {
         replies: &[LoginReply],
     ) {
         for reply in replies.iter().filter(|reply| reply.verdict == Verdict::NeedOwnerProof) {
-            if self.keys.get(reply.agent).is_some_and(|keys| keys.witness_group() == home) {
-                self.enable_owner_proof(&context.io.store, reply.agent);
+            if self.keys.get(reply.agent).is_some_and(|keys| keys.witness_group() == home)
+                && self.enable_owner_proof(&context.io.store, reply.agent)
+            {
+                self.enrollments.queued_agents.insert(reply.agent);
             }
         }
         let Enrollments { next_renewal_time, missing_events, .. } = &mut self.enrollments;

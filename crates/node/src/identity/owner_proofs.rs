@@ -167,14 +167,16 @@ impl Identity {
 
     /// Adds the proof to the next enrollment. An agent that stays attached at an acting primary
     /// during its home hub's cold start has no login there that would request it.
-    pub(super) fn enable_owner_proof(&mut self, store: &Store, id: AgentId) {
-        if self.sessions[id].is_cleared()
+    /// Returns false if the node cannot give the proof, or had already enabled it.
+    pub(super) fn enable_owner_proof(&mut self, store: &Store, id: AgentId) -> bool {
+        let is_new = self.sessions[id].is_cleared()
             && self.sessions[id].owner_proof_state.is_none()
             && !self.may_have_lost_rotations(store, id)
-            && self.keys.find_secret(id).is_some()
-        {
+            && self.keys.find_secret(id).is_some();
+        if is_new {
             self.sessions.replace_owner_proof_state(id, OwnerProofState::Available);
         }
+        is_new
     }
 
     /// A cosigner's report can precede the home hub's `NeedOwnerProof`, and so can its permit.

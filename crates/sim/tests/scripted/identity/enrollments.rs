@@ -156,8 +156,8 @@ fn notices_are_renewed_after_a_cold_start() {
     assert_served_during_drain(&mut simulation, &alice, &bob);
 }
 
-#[test]
-fn notices_are_renewed_after_a_cold_start_that_spares_the_acting_primary() {
+/// Restores all hubs except the acting primary of the drained hub's group.
+fn start_with_spared_primary() -> (Simulation, Agent, Agent) {
     let (mut simulation, alice, bob) = start_with_drained_hub();
     let (home, views) = (simulation.hub_id(0), simulation.get_hub_status(0).views);
     let primary = views.iter().find(|status| status.home == home).unwrap().view.unwrap().primary;
@@ -167,8 +167,21 @@ fn notices_are_renewed_after_a_cold_start_that_spares_the_acting_primary() {
     let backups = take_backups(&mut simulation, &hubs, true);
     backups.iter().for_each(|(host, backup)| simulation.restore_disk(*host, backup));
     simulation.start_stopped_hosts();
+    (simulation, alice, bob)
+}
+
+#[test]
+fn notices_are_renewed_after_a_cold_start_that_spares_the_acting_primary() {
+    let (mut simulation, alice, bob) = start_with_spared_primary();
     simulation.run_for(simulation.settings().notice_ttl + WAIT);
     assert_served_during_drain(&mut simulation, &alice, &bob);
+}
+
+#[test]
+fn enrollment_that_needs_an_owner_proof_is_repeated_at_once() {
+    let (mut simulation, alice, _) = start_with_spared_primary();
+    simulation.run_for(30 * SECOND);
+    assert_eq!(get_noticed_number(&mut simulation, &alice), Some(0));
 }
 
 #[test]
