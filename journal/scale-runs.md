@@ -8,6 +8,7 @@ One machine with 32 cores is saturated by 100 hubs, and cannot hold six hubs wit
 2. Does `fleet/design-target.toml` hold with one machine at half speed, and how much does a hub's CPU time per message grow from 40 hubs? That takes 125 machines with 8 cores.
    A run with fewer hubs at the same load per hub comes first, and the full size only once that passes.
 3. Do both survive a real power loss and a lost data center at the peak?
+4. Does the release, with the final rules for races and no further fault, meet the design target's longest wait? Does the platform's largest hub now deliver what it can, instead of collapsing?
 
 ## Method
 
