@@ -67,3 +67,31 @@ The 40 machines were not repeated, so this shows only that the changes did the m
 | Failback | 11.3; 36 | 95 | 3, 22, 36 | 23%; 15%; 21%; 5%; 35% | 6.2; 4.5 | The same |
 
 The median is within twice the limit, and four of its milliseconds are syncs. A message still costs 15 syncs and 45 frames. [peak-load.md](peak-load.md) has the tables for high rates.
+
+## The release, on 40 machines
+
+One set of 40 machines with 2 cores each ran `8b39fbbc` and 0.3 alternately, and then the pause and the brief's three scenarios. Every run passed with no violation. The overload's fixes came later.
+
+| Before the fault, ms: p50; p99 | Limit | 0.4, run 1 | 0.3 | 0.4, run 2 | 0.3 | 0.4, run 3 | 0.3 | 0.4, before a pause |
+|---|---|---|---|---|---|---|---|---|
+| Overhead | 11 | 19.4; 499 | 325; 678 | 16.6; 114 | 322; 707 | 19.1; 108 | 323; 652 | 23.2; 486 |
+| For known recipients | 11 | 17.1; 376 | 265; 622 | 15.6; 97 | 232; 628 | 17.5; 96 | 263; 601 | 20.8; 604 |
+| To the handler | 131; 461 | 147; 689 | 436; 1,070 | 129; 497 | 359; 991 | 130; 474 | 425; 1,030 | 142; 580 |
+| To `delivered` | 174; 614 | 249; 955 | 487; 1,230 | 178; 660 | 403; 1,160 | 181; 630 | 476; 1,200 | 217; 797 |
+| The same within one area | 16; 18 | 31.2; 750 | 227; 665 | 26; 147 | 204; 755 | 29.7; 154 | 243; 627 | 35.5; 746 |
+| Longest wait | 614 | 2,530 | 1,840 | 970 | 1,820 | 836 | 1,920 | 1,640 |
+| The same as the hub fails | | 1,670 | 2,570 | 1,080 | 2,560 | 1,060 | 2,500 | 1,360 |
+| As it returns | | 1,550 | 1,710 | 1,080 | 1,980 | 928 | 2,310 | 1,420 |
+| Hubs finished after the phase: 50%, 90%, last | | 471, 897, 929 | 756, 977, 1,080 | 334, 501, 627 | 717, 905, 1,010 | 331, 497, 608 | 682, 938, 1,060 | 403, 522, 612 |
+| Computing; kernel and sending; disk wait; stolen; idle, % | | 11; 16; 5; 5; 63 | 12; 17; 5; 4; 62 | 11; 15; 5; 4; 64 | 12; 17; 5; 5; 61 | 12; 16; 5; 4; 63 | 12; 18; 5; 7; 58 | 12; 16; 6; 7; 59 |
+| CPU per message, ms: hubs; nodes | | 4.9; 5.2 | 5.9; 5.3 | 4.9; 5.1 | 5.9; 5.3 | 5.1; 5.3 | 6.0; 5.5 | 5.2; 5.6 |
+| The last ones' machine: idle; stolen, % | | Hub 0's: 2; 44 | | 12; 53 | | 66; 1 | | 5; 44 |
+
+The median is within twice the limit in the three runs, and 2.1 times it before the pause. The p99 holds in two runs of four. In the other two, the last messages belonged to a busy machine that lost 44% of its CPU time to its host and had 2 to 5% idle.
+The first contacts are the last ones in nearly every run. In runs 2 and 3 the kill adds 110 and 220 ms to the longest wait, and the return 110 and 90 ms. The other two runs' longest waits came before their fault, so they do not show what it adds.
+
+| Scenario, once each | Result |
+|---|---|
+| `hub-restore` | All delivered; `recovery_ms.p99` 820; the hubs peak at 2.9 GiB together |
+| `emergency-rotations` | All delivered; `revocation_ms` p50 159, p99 199. The longest one-way path takes 150 ms, so the required 150 cannot hold on this network. |
+| `cloned-identity` | 99.97% of `hot-spot` delivered; `mailbox_recovery_ms.max` 2,520. On such machines 0.2 missed its 99.5%. |
