@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from audit.checks.delivery import get_expected_result, get_result
 from audit.checks.observations import Case, Observations, get_agent_ids, group_records
 from audit.history import Record
-from audit.settings import COSIGNER_THRESHOLD, FINAL_TASK_STATES, LONG_TTL_MS
+from audit.settings import FINAL_TASK_STATES, LONG_TTL_MS
 
 
 def check_availability(observations: Observations) -> Iterator[Case]:
@@ -46,21 +46,6 @@ def check_recovery_causes(observations: Observations) -> Iterator[Case]:
                 fences = {each["fence"] for each in samples} - {samples[0]["fence"]}
                 is_unchanged = all((samples[0]["id"], each) in exempt_fences for each in fences)
                 yield is_unchanged, [samples[0], samples[-1]]
-
-
-def check_key_confirmations(observations: Observations) -> Iterator[Case]:
-    """A restored node needs its operator only if three of its hub's cosigners were restored too."""
-    for fault in observations["fault_period"]:
-        restored = {restore.process for restore in filter(fault.contains, observations["restore"])}
-        restored_hubs = {name for name in restored if name.startswith("hub-")}
-        requests = list(filter(fault.contains, observations["key_confirmation"]))
-        if requests or (restored_hubs and restored - restored_hubs):
-            is_explained = all(
-                each.process in restored
-                and len(restored_hubs - {each["hub"]}) >= COSIGNER_THRESHOLD
-                for each in requests
-            )
-            yield is_explained, [*requests, fault]
 
 
 def check_restore_message_losses(observations: Observations) -> Iterator[Case]:

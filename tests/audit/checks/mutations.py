@@ -122,10 +122,6 @@ def handle_refused_messages(observations: Observations, case: list[Record]) -> N
             observations["handled"].append(replace(period, ended_at=0, data=data))
 
 
-def add_key_confirmation(observations: Observations, case: list[Record]) -> None:
-    observations["key_confirmation"].append(replace(case[-1], data={"hub": "hub-0"}))
-
-
 def repeat_record(observations: Observations, case: list[Record]) -> None:
     observations[case[-1].kind].append(case[-1])
 
@@ -193,7 +189,6 @@ MUTATIONS: dict[Check, Mutation] = {
     fault_costs.check_availability: set_fields(state="pending"),
     fault_costs.check_keys_after_crashes: set_fields(tips_after=[]),
     fault_costs.check_recovery_causes: set_fields(fence=-1),
-    fault_costs.check_key_confirmations: add_key_confirmation,
     fault_costs.check_restore_message_losses: fail_outcome("expired"),
     fault_costs.check_restore_task_losses: fail_tasks,
     replicas.check_term_holders: add_term_holder,

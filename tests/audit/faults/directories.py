@@ -3,7 +3,8 @@
 import asyncio
 
 from audit.faults.context import Context
-from audit.faults.restores import confirm_keys_on_request, restore_process
+from audit.faults.restores import confirm_keys_after_group_restore, restore_process
+from audit.history import get_time_ms
 
 
 async def roll_back_directory(context: Context) -> None:
@@ -33,7 +34,7 @@ async def roll_back_directory(context: Context) -> None:
 async def roll_back_node_with_hubs(context: Context) -> None:
     """Restore a node and up to three hubs at once, or roll back their `data/` in place."""
     federation, random = context.federation, context.random
-    node = random.choice(federation.nodes)
+    node, started_at = random.choice(federation.nodes), get_time_ms()
     processes = [node, *random.sample(federation.hubs, random.choice((1, 2, 3, 3)))]
     in_place = [process for process in processes if random.random() < 0.7]
     async with federation.secrets_locks[node]:
@@ -53,4 +54,4 @@ async def roll_back_node_with_hubs(context: Context) -> None:
         else:
             await process.restore_backup(backup)
     await asyncio.gather(*(process.start() for process in processes))
-    await confirm_keys_on_request(node)
+    await confirm_keys_after_group_restore(federation, started_at)

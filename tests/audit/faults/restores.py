@@ -6,9 +6,11 @@ from random import Random
 
 from audit.faults.context import Context
 from audit.faults.outages import partition_processes, restart_process
+from audit.harness.federation import Federation
 from audit.harness.process import Backup, Process
 from audit.harness.waiting import repeat_until
 from audit.history import get_time_ms
+from audit.settings import COSIGNER_THRESHOLD
 from audit.workload.probes import probe_lookup_in_restored_group
 
 # Exceeds the key events of one agent that only restored hubs can have stored.
@@ -21,12 +23,26 @@ async def restore_process(process: Process, backup: Backup) -> None:
     await process.start()
 
 
-async def confirm_keys_on_request(node: Process) -> None:
-    """Wait until all agents are attached. Follow docs/runbooks/restore.md if one asks for that."""
+async def confirm_keys_after_group_restore(federation: Federation, since: float) -> None:
+    """Follow docs/runbooks/restore.md at each node that was restored with three of its cosigners.
+
+    Every other node must attach without its operator.
+    """
+    restored = {
+        process
+        for process in federation.processes
+        if any(time > since for time in process.generation_start_times)
+    }
+    for node in restored.intersection(federation.nodes):
+        cosigners = set(federation.hubs) - {federation.home_hubs[node]}
+        if len(restored & cosigners) >= COSIGNER_THRESHOLD:
+            await _confirm_keys_on_request(node)
+
+
+async def _confirm_keys_on_request(node: Process) -> None:
     async for _ in repeat_until(f"the agents of {node.name} are attached"):
         agents = await node.list_items("/v1/agents")
         if any("--lost-rotations" in agent.get("wait_reason", "") for agent in agents):
-            node.add_record("key_confirmation", hub=agents[0]["address"].partition("@")[2])
             await node.environment.run_command(
                 *("agent", "recover", "--all", "--node", node.directory),
                 *("--lost-rotations", str(LOST_ROTATION_BOUND)),
@@ -108,7 +124,7 @@ async def overlap_faults(context: Context) -> None:
                 case "restore":
                     await restore_process(process, random.choice(process.backups))
 
-    federation, random = context.federation, context.random
+    federation, random, started_at = context.federation, context.random, get_time_ms()
     processes = random.sample(federation.hubs, 3) + random.sample(federation.nodes, 2)
     # Each process has its own generator, so that its draws do not depend on timing.
     disruptions = [
@@ -116,7 +132,7 @@ async def overlap_faults(context: Context) -> None:
         for process in processes
     ]
     await asyncio.gather(partition_processes(context), *disruptions)
-    await asyncio.gather(*map(confirm_keys_on_request, federation.nodes))
+    await confirm_keys_after_group_restore(federation, started_at)
 
 
 async def _restore_together(hubs: list[Process], random: Random) -> None:
