@@ -4,7 +4,7 @@ State: open
 
 ## Found by
 
-The simulator's [long sweeps](../checker-review.md#the-release-sweeps).
+The simulator's [long sweeps](../checker-review.md#failing-seeds).
 
 ## Symptom and cause
 
