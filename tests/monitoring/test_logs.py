@@ -11,6 +11,7 @@ import pytest
 from deployment import OPERATORS, Deployment, call_node, claim_message, restore_old_state, send_text
 
 PAYLOAD = "confidential payload text"
+COMMAND_LINE_PREFIXES = ("Back up ", "waiting for ", "waiting: ")
 
 
 def list_encodings(value: bytes) -> list[str]:
@@ -36,8 +37,10 @@ def test_trace_logs_are_json_without_payloads_or_secrets(
         restore_old_state(bob, "bob")
 
     log = capfd.readouterr().err
-    # `federation init` prints a reminder to the same stream.
-    records = [json.loads(line) for line in log.splitlines() if not line.startswith("Back up ")]
+    # The commands share the stream: `federation init` prints a reminder, and any command that
+    # takes over 2 s prints why it waits.
+    lines = [line for line in log.splitlines() if not line.startswith(COMMAND_LINE_PREFIXES)]
+    records = [json.loads(line) for line in lines]
     assert all(record.keys() >= {"timestamp", "level", "target", "fields"} for record in records)
     assert {"DEBUG", "INFO", "WARN"} <= {record["level"] for record in records}
     assert "restored" in {record["fields"].get("kind") for record in records}
