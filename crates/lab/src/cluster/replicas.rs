@@ -20,6 +20,7 @@ use crate::hosts::Hosts;
 use crate::plan::{ProcessKey, ReplicaKey, Topology};
 
 pub const STATUS_PATH: &str = "/v1/replicas";
+const STANDBY_TIMEOUT: Duration = Duration::from_secs(30);
 const ROLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Exceeds the error of the hosts' clocks. Otherwise the takeover that a step causes on one host could make
 /// another host's replica a target of the same step.
@@ -105,6 +106,20 @@ impl Process {
     /// Whether this replica has been active since before `time`.
     pub fn was_active_before(&self, time: Time) -> bool {
         self.get_state().active_since.is_some_and(|since| since + MIN_ACTIVE_TIME < time)
+    }
+
+    /// Waits until a second replica has every commit, for at most [`STANDBY_TIMEOUT`].
+    pub async fn wait_for_standby(&self) {
+        let has_standby = |status: ReplicationStatus| {
+            status.replicas.iter().filter(|replica| replica.can_take_over()).count() > 1
+        };
+        let poll_status = async {
+            while !self.client.get(STATUS_PATH).await.is_ok_and(has_standby) {
+                tokio::time::sleep(ROLE_POLL_INTERVAL).await;
+            }
+        };
+        // After a timeout the fault is still injected, and the checker reports the resulting loss.
+        let _ = tokio::time::timeout(STANDBY_TIMEOUT, poll_status).await;
     }
 
     /// Records each term in which this replica is active.

@@ -198,6 +198,10 @@ impl Executor {
                 }
             }
             action => {
+                // A slow sync removes a standby, and the wipe would then erase the only current copy.
+                if matches!(action, Action::Wipe { .. }) && process.replica.is_some() {
+                    process.wait_for_standby().await;
+                }
                 let signal = match action {
                     Action::Kill { graceful: true, .. } => Signal::TERM,
                     _ => Signal::KILL,
