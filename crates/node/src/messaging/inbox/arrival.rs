@@ -15,7 +15,7 @@ use super::mailbox_barriers::MailboxBarriers;
 use super::pruning::{delete_record, may_have_been_skipped, may_have_pruned_first_send};
 use super::receipts::{build_receipt, queue_outcome};
 use super::send_comparison::{RecordedSend, SendRelation};
-use super::sender_checks::find_refusal;
+use super::sender_checks::{find_refusal, has_expired_with_invalid_chain};
 use super::superseded_copies::SupersededCopies;
 use super::tables::{
     AcceptedCopy, BODIES, FINISHED, FinishedMessage, InboxKey, InboxMessage, LATER_NOTICES, Link,
@@ -319,6 +319,13 @@ impl Recorder<'_> {
         }
         let mut link = build_link(&accepted.header, &accepted.content);
         if link.sender_sequence_number < message.link.sender_sequence_number {
+            return None;
+        }
+        // Later messages may have passed this claim, so an expired copy must not make it valid again.
+        if accepted.header.expires_at <= services.steady_time()
+            && message.is_claimed()
+            && has_expired_with_invalid_chain(services, key, &message)
+        {
             return None;
         }
         self.backlog.withdraw_report(services, key, &mut message);

@@ -150,6 +150,16 @@ pub(super) fn find_refusal(
     Some(FailureReason::InvalidDelegation)
 }
 
+pub(super) fn has_expired_with_invalid_chain(
+    services: &mut Services,
+    key: InboxKey,
+    message: &InboxMessage,
+) -> bool {
+    message.copy.expires_at <= services.steady_time()
+        && find_refusal(services, key, message.copy.chain.as_ref())
+            == Some(FailureReason::InvalidDelegation)
+}
+
 /// Returns the delegators for which the message's sender acts now, nearest first. It is empty while
 /// the chain cannot be verified, which is never the case directly after [`check_sender`] has passed.
 pub(super) fn list_verified_delegators(

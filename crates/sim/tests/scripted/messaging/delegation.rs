@@ -2,9 +2,11 @@
 
 mod dishonest_parties;
 
+use std::sync::{Arc, Mutex};
+
 use zoweave_client::types::{
-    Access, AccessRule, AgentState, CardRequest, Listing, RotateRequest, SearchRequest,
-    SearchResponse,
+    Access, AccessRule, AgentState, CardRequest, Listing, PollRequest, RotateRequest,
+    SearchRequest, SearchResponse,
 };
 use zoweave_node::command::{ContactsCommand, DirectoryCommand, IdentityCommand};
 use zoweave_protocol::delegation::{Delegation, DelegationChain, Revocation};
@@ -16,6 +18,7 @@ use zoweave_protocol::{
 };
 use zoweave_sim::{Backup, ConsumerMode, StopKind};
 
+use super::consumers::{create_consumer, poll_inbox, poll_payloads};
 use super::*;
 
 const DAY: Duration = Duration::from_hours(24);
@@ -461,4 +464,46 @@ fn expired_claim_with_an_ended_chain_blocks_no_later_message() {
 
     assert_eq!(simulation.history().count_handler_runs(message), 1);
     simulation.check_promises().unwrap();
+}
+
+#[test]
+fn copy_that_arrives_after_its_expiry_follows_no_later_message() {
+    let Deployment { mut simulation, organization, alice, bob } = Deployment::start();
+    let ttl = Duration::from_secs(20);
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    send_with_ttl(&mut simulation, &alice, &bob, ttl);
+    simulation.run_for(SETTLE_TIME);
+    let mut consumer = PollRequest { lease_ms: 60_000, ..create_consumer("consumer", 3) };
+    // This response counts as lost, since no later poll has its cursor.
+    let first_id = poll_inbox(&mut simulation, &mut consumer.clone())[0].id;
+    simulation.restart_host(BOB_NODE, StopKind::Kill);
+    let delayed_copies = Arc::new(Mutex::new(Vec::new()));
+    let copies = delayed_copies.clone();
+    simulation.set_frame_filter(move |_, receiver, frame| {
+        if let (BOB_NODE, Frame::Relay(RelayFrame::Transfer(transfers))) = (receiver, frame) {
+            let removed =
+                transfers.extract_if(.., |item| item.envelope.header.message_id == first_id);
+            copies.lock().unwrap().extend(removed);
+        }
+        FrameAction::Deliver
+    });
+    simulation.revoke_delegation(&organization, &alice);
+    simulation.set_chain(&alice, None);
+    simulation.send_message(&alice, &bob, "later");
+    simulation.run_for(ttl);
+    assert_eq!(poll_payloads(&mut simulation, &mut consumer), "later");
+
+    assert!(!delayed_copies.lock().unwrap().is_empty(), "the sender has sealed no new copy");
+    simulation.set_frame_filter(move |_, receiver, frame| {
+        if let (BOB_NODE, Frame::Relay(RelayFrame::Transfer(transfers))) = (receiver, frame) {
+            transfers.append(&mut delayed_copies.lock().unwrap());
+        }
+        FrameAction::Deliver
+    });
+    simulation.send_message(&alice, &bob, "last");
+    simulation.run_for(SETTLE_TIME);
+
+    let messages = poll_inbox(&mut simulation, &mut consumer);
+    let payloads = messages.iter().map(|message| message.payload.as_text().unwrap());
+    assert_eq!(Vec::from_iter(payloads), ["last"]);
 }

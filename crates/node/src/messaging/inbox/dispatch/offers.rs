@@ -20,7 +20,7 @@ use super::claims::release_stalled_claims;
 use super::consumers::IDLE_TIMEOUT;
 use crate::messaging::inbox::backlog::Backlog;
 use crate::messaging::inbox::sender_checks::{
-    SenderStatus, check_sender, find_refusal, list_verified_delegators,
+    SenderStatus, check_sender, has_expired_with_invalid_chain, list_verified_delegators,
 };
 use crate::messaging::inbox::tables::{
     InboxKey, InboxMessage, State, StoredBody, TaskStream, UNFINISHED, try_read_body,
@@ -157,10 +157,7 @@ impl Dispatcher {
                         failed_claims.push(key);
                     }
                     // No copy can make it valid again, and later messages may have another chain.
-                    if message.copy.expires_at <= services.steady_time()
-                        && find_refusal(services, key, message.copy.chain.as_ref())
-                            == Some(FailureReason::InvalidDelegation)
-                    {
+                    if has_expired_with_invalid_chain(services, key, &message) {
                         backlog.streams.remove_unseen_claim(key, &message);
                     }
                     return true;
