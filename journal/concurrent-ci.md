@@ -78,10 +78,12 @@ The stages on real processes ran two or three times each, at load averages of 10
 |---|---|
 | `test_node_of_a_late_hub_fails_over_and_keeps_its_session_log` | [91.1](bugs/91.1-switch-replaces-late-hubs-backup.md). Fixed. |
 | `test_message_that_a_restored_sender_lost_fails`, 1 run in 30 | After 600 ms the message has a send record, and survives the restore. The test now disables them. The other 100 or so client tests with a restore also pass with 1.5 s before it. |
-| `tokens_and_secrets_follow_the_active_replica` | The standby had lagged by 400 ms and was removed. The takeover tests now check its membership just before their fault. The lab's `replica-loss` does not, so this may be why one of its runs never drained. |
+| `tokens_and_secrets_follow_the_active_replica` | The standby had lagged by 400 ms and was removed. The takeover tests now check its membership just before their fault. |
+| The lab's `replica_loss`, twice | It never drained, once with syncs of 400 to 670 ms. Probably the second `wipe` found no standby. With the standby's return delayed, the old lab fails in that way, and the lab that waits for a standby passes. |
+| `test_trace_logs_are_json_without_payloads_or_secrets`, once | A command took over 2 s, and printed why it waited to the stream that the test parses. Fixed in the test. |
 | `crash_of_nodes_together_with_their_hubs_is_no_restore` | An emergency rotation met a lost link, which is a recovery. The crashed hubs' agents now rotate routinely. |
 | `test_tasks_can_be_read_one_at_a_time` | Its timeout required 15 MiB/s. It now bounds each stall. |
-| `cloned_identity` and `slow_disk_and_throttled_cpu_delay_messages_until_they_heal`, once each | Messages took over 1 s without a fault. Not changed. |
+| `cloned_identity` and `slow_disk_and_throttled_cpu_delay_messages_until_they_heal`, twice each, and `slow_members`, once | Messages took over 1 s without a fault. In the last run the load average was 500, and syncs took 150 to 640 ms. All three passed minutes later. Not changed. |
 | `test_resumed_worker_skips_the_answer_to_another_attempt`, and two others that pause a process | The paused process got SIGHUP when the shell that had started the run in the background ended. That may explain the earlier failure too. |
 
 The regressions and the clients' tests write the most, and now run in turn after the other stages. By the stages' durations that adds up to five minutes.

@@ -41,3 +41,15 @@ After the fixes, 1,160 seeds passed: the first 600, 200 with waiting mail, 300 w
 | The page keys and numbers, the endorsed chain, and the turns of lost hubs | No fault found. |
 
 We did not check 87.3, 88.2, 88.4, the admission of endorsements, or the queue's count after a recovery.
+
+## The last five fixes
+
+Another model, which had written none of them, read these for lost, repeated or reordered mail and for endless loops. It only read them, apart from one test for the first.
+
+| Fix | Judgement |
+|---|---|
+| 96.5 | **Out of order**, if a copy with a new chain arrives after the expiry. Reproduced and fixed ([98.1](bugs/98.1-expired-copy-follows-later-mail.md)). Only its author has read that fix. |
+| 96.8 | No fault found. The kept copy can only become an unverified dead letter, which is never offered or retried, and it is deleted at its expiry. |
+| 96.9 | No fault found. Only the verdict that enables the proof queues an enrollment, so a hub that repeats it causes no loop. |
+| 95.1 | No fault found. The checks of the cursor and of the page run together, and their 10 s are below a read's minimum wait of 15 s. A reader that is idle for 10 s at an unavailable author's post waits again. |
+| 95.3 | No fault found. A call that both adds and removes members now applies neither until the owner has attached, and neither if it times out before that. A call that only removes still applies at once. |
