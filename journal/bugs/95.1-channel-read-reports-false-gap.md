@@ -4,12 +4,12 @@ State: fixed
 
 ## Found by
 
-[The release audit](../release-audit.md), in about one of 1,000 reads.
+[The release audit](../release-audit.md), in about one of 600 reads.
 
 ## Symptom
 
 The first post of a page had `follows_gap`, although it directly followed the reader's last post. No fault was needed: a routine rotation of that
-post's author sufficed. So did a restart of the reader's node.
+post's author sufficed. So did a restore of the reader's node.
 
 ## Cause
 
