@@ -96,7 +96,13 @@ impl Application {
         let (replies, call_error) = match self.context.stop.run_until_cancelled(call).await {
             Some(Ok(replies)) => (replies, None),
             Some(Err(error)) => (Vec::new(), Some(error)),
-            None => return messages,
+            None => {
+                // The run has ended during the call, which the node may have applied.
+                messages.iter_mut().for_each(|message| _ = message.called.get_or_insert(called));
+                let answers = messages.into_iter().map(|message| (message, Answer::Unknown));
+                self.record_answers(answers.collect());
+                return Vec::new();
+            }
         };
         let mut replies = replies.into_iter().map(|reply| reply.map_err(Error::Api));
         let (mut answers, mut accepted, mut unanswered) = (Vec::new(), Vec::new(), Vec::new());

@@ -231,7 +231,7 @@ pub enum Answer {
     Refused,
     /// A running node answered with this error code.
     Error(String),
-    /// The node stopped during the call, and had not returned at the end of the run.
+    /// The run ended during the call, or before the node that stopped during it had returned.
     Unknown,
 }
 

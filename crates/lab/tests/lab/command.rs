@@ -6,6 +6,7 @@ use std::process::Stdio;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use zoweave_lab::cluster::Workspace;
+use zoweave_lab::history::{Answer, Record};
 use zoweave_launcher::Role;
 
 use crate::support::{
@@ -113,6 +114,22 @@ fn run_without_faults_raises_no_alert() {
     assert_eq!(result.exit_code, Some(0), "{}", result.output);
     let history = std::fs::read_to_string(history).unwrap();
     assert_eq!(history.lines().find(|line| line.starts_with("{\"alert\"")), None);
+}
+
+#[test]
+fn call_that_is_open_at_the_end_is_recorded_with_its_start() {
+    let pause = "[[event]]\nat = '0s'\naction = 'pause'\nnodes = {}\nresume_after = '1h'";
+    let text = SCENARIO.replace("\"1s\"", "'3s'\ndrain_timeout = '1s'") + pause;
+    let (scenario, history) = (write_temporary_file(&text), write_temporary_file(""));
+
+    let result = run_lab(build_run_command(scenario.path()).arg("--history").arg(history.path()));
+
+    let history = std::fs::read_to_string(history).unwrap();
+    let has_open_call = history.lines().any(|line| {
+        matches!(serde_json::from_str(line).unwrap(), Record::Submission(submission)
+            if submission.answer == Answer::Unknown && submission.called < submission.time)
+    });
+    assert!(has_open_call, "{}", result.output);
 }
 
 #[test]
