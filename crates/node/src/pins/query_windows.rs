@@ -19,7 +19,7 @@ const MIN_LIMIT: f64 = 2.0;
 const TARGET_DELAY: Duration = Duration::from_millis(100);
 /// A window whose oldest query has this age counts as full, so that it needs no answer to detect an overload.
 const OVERDUE_AGE: Duration = Duration::from_secs(1);
-/// A full window sends a probe once its oldest query has this age, and twice the latest round trip.
+/// A full window sends a probe once its oldest query has this age, and twice its `probe_round_trip`.
 const MIN_PROBE_DELAY: Duration = Duration::from_millis(250);
 /// Exceeds the time after which a hub answers `Unreachable` for a probe that it has forwarded.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -37,7 +37,8 @@ struct Window {
     in_flight: VecDeque<(u64, Instant)>,
     limit: f64,
     min_round_trip: Duration,
-    latest_round_trip: Duration,
+    /// The latest probe's round trip, or a shorter one since. A query's can include seconds of being held.
+    probe_round_trip: Duration,
     /// The tag of the unanswered probe, and when it was sent.
     probe: Option<(u64, Instant)>,
     /// Whether the latest answer was a probe's, and released queries. The next probe then has no delay.
@@ -97,15 +98,16 @@ impl QueryWindows {
 
     /// Ignores a `tag` of no probe.
     pub fn record_probe_answer(&mut self, now: Instant, tag: u64) {
-        for home in &self.hubs_with_waiting_queries {
-            let window = &mut self.windows[home];
-            if let Some((_, sent_at)) = window.probe.take_if(|(probe_tag, _)| *probe_tag == tag) {
-                let held_count = window.in_flight.partition_point(|&(_, time)| time <= sent_at);
-                let is_late = window.record_round_trip(now.duration_since(sent_at), held_count);
-                window.in_flight.drain(..held_count);
-                window.is_hub_holding = held_count > 0 && !is_late;
-            }
-        }
+        self.windows.retain(|_, window| {
+            let probe = window.probe.take_if(|(probe_tag, _)| *probe_tag == tag);
+            let Some((_, sent_at)) = probe else { return true };
+            let held_count = window.in_flight.partition_point(|&(_, time)| time <= sent_at);
+            window.probe_round_trip = now.duration_since(sent_at);
+            let is_late = window.record_round_trip(window.probe_round_trip, held_count);
+            window.in_flight.drain(..held_count);
+            window.is_hub_holding = held_count > 0 && !is_late;
+            !window.is_empty()
+        });
     }
 
     pub fn record_answer(&mut self, now: Instant, home: HubId, tag: u64) {
@@ -114,13 +116,14 @@ impl QueryWindows {
             return;
         };
         let round_trip = now.duration_since(window.in_flight[index].1);
+        window.probe_round_trip = window.probe_round_trip.min(round_trip);
         if !window.record_round_trip(round_trip, 1) && !window.waiting_tags.is_empty() {
             window.limit += 1.0;
         }
         // A hub reads queries in order, so it holds the earlier ones.
         window.in_flight.drain(..=index);
         window.is_hub_holding = false;
-        if window.in_flight.is_empty() && window.waiting_tags.is_empty() {
+        if window.is_empty() {
             self.windows.swap_remove(&home);
         }
     }
@@ -138,10 +141,14 @@ impl Window {
             in_flight: VecDeque::new(),
             limit,
             min_round_trip: Duration::MAX,
-            latest_round_trip: Duration::ZERO,
+            probe_round_trip: Duration::ZERO,
             probe: None,
             is_hub_holding: false,
         }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.in_flight.is_empty() && self.waiting_tags.is_empty()
     }
 
     fn is_full(&self, now: Instant) -> bool {
@@ -155,14 +162,13 @@ impl Window {
             Some((_, sent_at)) => sent_at + PROBE_TIMEOUT,
             None if self.is_hub_holding => oldest_sent_at,
             None => {
-                oldest_sent_at + (2 * self.latest_round_trip).clamp(MIN_PROBE_DELAY, PROBE_TIMEOUT)
+                oldest_sent_at + (2 * self.probe_round_trip).clamp(MIN_PROBE_DELAY, PROBE_TIMEOUT)
             }
         })
     }
 
     /// Records an answer that ends `query_count` queries, which are still in flight. Returns whether it is late.
     fn record_round_trip(&mut self, round_trip: Duration, query_count: usize) -> bool {
-        self.latest_round_trip = round_trip;
         self.min_round_trip = self.min_round_trip.min(round_trip);
         let is_late = round_trip > (self.min_round_trip + TARGET_DELAY).min(OVERDUE_AGE);
         if is_late {
@@ -250,6 +256,24 @@ mod tests {
             windows.take_admitted_tags(now, |_| true).len()
         });
         assert_eq!(admitted_counts, [256, 256, 128]);
+    }
+
+    #[test]
+    fn probe_that_is_answered_while_no_query_waits_delays_no_later_probe() {
+        let (mut windows, mut now) = (QueryWindows::default(), Instant::default());
+        (0..258).for_each(|tag| windows.add_query(HOME, tag));
+        windows.take_admitted_tags(now, |_| true);
+        now = now + MIN_PROBE_DELAY;
+        assert_eq!(windows.take_due_probes(now, &mut 1000), [(HOME, 1000)]);
+        now = now + Duration::from_millis(10);
+        windows.record_answer(now, HOME, 255);
+        assert_eq!(windows.take_admitted_tags(now, |_| true), [256, 257]);
+        windows.record_probe_answer(now, 1000);
+
+        now = now + OVERDUE_AGE;
+        windows.add_query(HOME, 258);
+        assert!(windows.take_admitted_tags(now, |_| true).is_empty());
+        assert_eq!(windows.take_due_probes(now, &mut 1001), [(HOME, 1001)]);
     }
 
     #[test]

@@ -338,3 +338,32 @@ fn held_lookups_do_not_delay_a_first_contact_with_another_agent_of_their_hub() {
     let elapsed = simulation.now().duration_since(start);
     assert!(elapsed < SECOND / 2, "delivery took {elapsed:?}");
 }
+
+#[test]
+fn timeouts_of_held_lookups_delay_no_other_first_contact() {
+    for delay_seconds in 8..=11 {
+        let (mut simulation, alice, bob) = start_with_agents();
+        let agents = ["carol", "dave"].map(|name| simulation.create_agent(alice.node, name));
+        simulation.run_for(5 * SECOND);
+        simulation.stop_host(HUB, StopKind::Kill);
+        simulation.run_for(5 * SECOND);
+        let request = RotateAgentsRequest {
+            agents: agents.iter().map(|agent| agent.name.clone()).collect(),
+            all: false,
+            request: RotateRequest::emergency(false),
+        };
+        let command = IdentityCommand::Rotate { request, wait: WAIT };
+        simulation.call_node::<BatchResults<AgentInfo>>(0, command);
+        for agent in &agents {
+            simulation.send_message(&bob, agent, "held");
+            simulation.run_for(2 * SECOND);
+        }
+        simulation.run_for(delay_seconds * SECOND);
+
+        let start = simulation.now();
+        let message = simulation.send_message(&bob, &alice, "hello");
+        simulation.assert_delivered(message);
+        let elapsed = simulation.now().duration_since(start);
+        assert!(elapsed < SECOND / 2, "delivery took {elapsed:?} after {delay_seconds} s");
+    }
+}
