@@ -30,6 +30,7 @@ components. `scripts/check_bug_index.py --write` generates this page. The
 - [87.9](87.9-owner-repeats-post-to-restored-reader.md) A channel's owner can repeat a post to a restored reader
 - [89.1](89.1-agents-stay-at-lost-hub.md) Sub-agents and waiting creations stay at a lost hub
 - [93.5](93.5-missing-body-blocks-stream.md) A missing body blocks its stream's new mail for 60 s
+- [94.1](94.1-slow-peer-fills-first-hop-window.md) A slow peer fills the window of a node's whole link
 - [95.2](95.2-detached-revocation-ends-tasks.md) A delegation's revocation ends the tasks of a delegator that is not attached
 - [96.2](96.2-second-start-repeats-restore.md) A hub that crashes just after its restore counts as restored again
 - [96.3](96.3-forged-counter-discards-log.md) A cosigner that hides its counter makes one restore count as a majority's
@@ -441,6 +442,7 @@ components. `scripts/check_bug_index.py --write` generates this page. The
 - [93.2](93.2-unknown-answers-abort-node.md) A hub's answers to a lookup abort the node
 - [93.6](93.6-removed-hub-ends-delegations.md) The removal of a hub ends the delegations of the agents that have left it
 - [93.7](93.7-root-runs-binary-in-shared-directory.md) A command of root executes the service's file in a directory that root owns
+- [94.2](94.2-held-lookups-delay-first-contacts.md) Two held lookups delay other first contacts by seconds
 - [95.1](95.1-channel-read-reports-false-gap.md) A channel's read reports a gap where no post is missing
 - [95.3](95.3-added-member-reads-regained-posts.md) A member that a restored owner adds reads earlier posts
 - [96.1](96.1-lost-task-file-withholds-credit.md) A lost task's file blocks its restored sender's later mail

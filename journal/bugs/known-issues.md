@@ -99,6 +99,7 @@ which name the cases that [no protocol can avoid](../../docs/guarantees.md#what-
 - [72.8](72.8-small-files-exceed-quota.md) Files of up to 256 KiB that a handler does not save exceed `file_quota` for 10 minutes.
 - [93.5](93.5-missing-body-blocks-stream.md) A restored sender's new mail waits 60 s if a restore of a hub or of the recipient has erased the only body of an earlier message in its stream.
 - [93.3](93.3-hub-misuses-aggregation.md) Among more than 129 hubs, a dishonest one can delay a revocation by over a second, and have 1.4 GiB stored beyond its quota.
+- [94.1](94.1-slow-peer-fills-first-hop-window.md) After its own hub has stalled for 1.5 s, a node's flood over a slow link can delay its other mail by seconds.
 - [73.5](73.5-congestion-window-holds-mail.md) Mail for hundreds of agents of a paused node delays other mail to that hub by a second.
 - [58.5](58.5-unread-tasks-block-the-read-one.md) A requester that reads its tasks one at a time stalls if one worker has more unread tasks with 1 MiB of output than its share of the inbox holds: about 8,000, or one for each 5 MiB of free disk.
 - [87.6](87.6-sub-agents-use-up-the-share.md) Retired sub-agents use their invitation's share at the hubs for ever, so a node that has created enough of them can create no agent. An agent's token can create only as many as its operator allows.

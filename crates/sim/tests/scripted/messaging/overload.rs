@@ -95,6 +95,43 @@ fn node_stops_transmitting_to_all_hubs_while_its_own_answers_nothing() {
     assert_eq!(simulation.get_queue_sizes(alice.node).outbox_message_count, 0);
 }
 
+/// Returns the longest delivery within Alice's node, while it sends to Bob's hub over a slow link.
+/// Before that, its own hub answers after `stall_duration`.
+fn measure_delivery_beside_slow_link(stall_duration: Duration) -> Duration {
+    let (mut simulation, alice, bob) = start_pair();
+    let [carol, dave] = ["carol", "dave"].map(|name| simulation.create_agent(alice.node, name));
+    measure_delivery(&mut simulation, &carol, &dave);
+    measure_delivery(&mut simulation, &alice, &bob);
+    let delay = stall_duration..=stall_duration;
+    let usual_delay = std::mem::replace(&mut simulation.timing_mut().bulk_delay, delay);
+    for _ in 0..19 {
+        send_burst(&mut simulation, &alice, &build_request(&bob), 1);
+        simulation.run_for(Duration::from_millis(100));
+    }
+    simulation.timing_mut().bulk_delay = usual_delay;
+    simulation.run_for(Duration::from_millis(2500));
+
+    simulation.set_bandwidth(Host::Hub(0), BOB_HUB, 100_000);
+    let durations = (0..5).map(|_| {
+        send_burst(&mut simulation, &alice, &build_request(&bob), 100);
+        measure_delivery(&mut simulation, &carol, &dave)
+    });
+    durations.max().unwrap()
+}
+
+#[test]
+fn slow_link_to_one_hub_delays_no_mail_to_another() {
+    let duration = measure_delivery_beside_slow_link(Duration::ZERO);
+    assert!(duration < SETTLE_TIME, "delivery took {duration:?}");
+}
+
+#[test]
+#[should_panic(expected = "bug 94.1: delivery took")]
+fn slow_link_to_one_hub_delays_no_mail_to_another_after_a_stall_of_the_first_hop() {
+    let duration = measure_delivery_beside_slow_link(Duration::from_secs(2));
+    assert!(duration < SETTLE_TIME, "bug 94.1: delivery took {duration:?}");
+}
+
 #[test]
 fn backlog_of_a_restarted_or_rotated_sender_does_not_delay_other_mail() {
     for is_rotation in [false, true] {
