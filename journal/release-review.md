@@ -53,3 +53,25 @@ Another model, which had written none of them, read these for lost, repeated or 
 | 96.9 | No fault found. Only the verdict that enables the proof queues an enrollment, so a hub that repeats it causes no loop. |
 | 95.1 | No fault found. The checks of the cursor and of the page run together, and their 10 s are below a read's minimum wait of 15 s. A reader that is idle for 10 s at an unavailable author's post waits again. |
 | 95.3 | No fault found. A call that both adds and removes members now applies neither until the owner has attached, and neither if it times out before that. A call that only removes still applies at once. |
+
+## The overload's changes
+
+Another model, which had written none of it, read [the fixes of the collapse](large-group.md#the-collapse-traced) and the last fixes before the release. It found no lost or reordered mail, and no weaker key check.
+
+| Change | Attempt | Result |
+|---|---|---|
+| The lab's "processed out of order" in `many-paths-overload` | Compare all 119,536 pairs of one run's streams. | **The lab's record was wrong.** In each of the 31 inverted pairs, the message that ran first was in a call still open at the run's end, and got that end as its `called`. The lab now records the call's start, and no check changed. Three runs with 437 to 972 unanswered messages then had no such finding. `cold-overload` was not repeated. |
+| Receipts overtake bulk frames | **The simulator lacks this order:** its receipts go first only within one step of their sender. A temporary build let them pass every earlier bulk frame. | 1,500 seeds from 94,000,000 passed. Hubs already queue receipts apart from messages, and a node reads `is_mailbox_empty` only from a message. |
+| One window for a node's link | Flood a paused hub, a paused node, and a slow link to each, and time other mail. | No delay. **After a stall of the node's own hub, up to 2.6 s.** Open ([94.1](bugs/94.1-slow-peer-fills-first-hop-window.md)). |
+| The window of queries | The hub holds two lookups beyond their timeout. | **Another first contact waited 2 s.** Fixed ([94.2](bugs/94.2-held-lookups-delay-first-contacts.md)). |
+
+With that fix, `many-paths-overload` delivered 1,870 and 1,920 messages a second in all during its last 20 s, and without it 1,970 and 1,790. A third run without it was interrupted, at 2,150.
+
+| Only read | Judgement |
+|---|---|
+| An envelope passes a later control frame | Only behind 4 MiB of earlier control frames, and that is their order of arrival. The simulator has no such backlog. |
+| 250 first contacts per step | A waiting query is answered from the state at its turn. Each ends with an answer or with its link. |
+| The two replaced tests | The queue's test is as strict, and three were added. The window's test dropped the release of queries after 1 s without any answer, which that change removed on purpose. No test then bounded the wait behind an answered hold, which was 94.2. |
+| A late answer reduces a window to its queries in flight | After an outage a burst of first contacts can start from 2, and needs nine round trips to reach 1,000. Not measured. |
+| 93.6 | Beyond the rate of searches a check waits, and does not fail. All peers share that rate, and it still has no test. |
+| 91.1, 93.1, 93.3, 93.4, 96.1, 99.1 | No fault found. A message whose file is pending never becomes valid, and a hub that is added again gets seats. |
