@@ -22,7 +22,7 @@ Together they made 1,173,974 HTTP calls, with 244,178 numbered sends and 198,887
 | `--scenario replica-features`, `--duration` 200 and 300 | 104, 110 |
 | `--scenario evacuation --duration 300` | 105 |
 
-Two more were planned, and not started for lack of time. One later commit, `3b765cef`, changes the node's inbox, and these runs lack it.
+Two more were planned, and not started for lack of time. The later `3b765cef` changes the node's inbox. With it, at `39380275`, the default run and `--scenario features --seed 121` passed too; the counts omit them.
 
 ## Promises
 
