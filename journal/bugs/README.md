@@ -37,6 +37,7 @@ components. `scripts/check_bug_index.py --write` generates this page. The
 - [96.4](96.4-recently-restored-cosigner-joins.md) A cosigner that joins a group soon after its restore counts as restored there
 - [96.6](96.6-later-backup-repeats-sub-agents-message.md) A second restore, to a later backup, repeats a lost sub-agent's message
 - [96.7](96.7-checker-rejects-stated-limits.md) The simulator fails some runs that stay within the stated limits
+- [96.10](96.10-early-alert-of-lost-hub.md) A brief link does not restart a hub's outage
 
 ## Partly fixed
 

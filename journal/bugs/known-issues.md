@@ -110,4 +110,5 @@ which name the cases that [no protocol can avoid](../../docs/guarantees.md#what-
 
 - [8.6](8.6-export-without-receipts.md) `log verify` rejects the exported log of an agent whose hub was removed before it gave its receipts.
 - [38.1](38.1-slow-clock-delays-expiry.md) A node that starts with a slow clock reports an expiry late, by up to the smaller of its downtime and the clock's error.
-- [96.7](96.7-checker-rejects-stated-limits.md) The simulator fails about one seed in 15,000 whose run stays within the stated limits.
+- [96.7](96.7-checker-rejects-stated-limits.md) The simulator fails about one seed in 10,000 whose run stays within the stated limits.
+- [96.10](96.10-early-alert-of-lost-hub.md) A link to the home hub that lasts under 5 s may not restart the 2 h after which that hub counts as lost.

@@ -611,3 +611,20 @@ fn one_fast_clock_in_a_short_outage_moves_no_agent() {
         assert_eq!(simulation.get_agent_info(&alice).address, alice.address, "{host:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 96.10: ")]
+fn link_between_two_inspections_restarts_the_outage() {
+    let mut simulation = create_simulation(6);
+    set_fallback_hubs(&mut simulation, &[]);
+    simulation.start_stopped_hosts();
+    let alice = simulation.create_agent(0, "alice");
+    simulation.run_for(SECOND / 5);
+    simulation.stop_host(Host::Hub(0), StopKind::Kill);
+    simulation.submit_rotation(&alice, RotateRequest { emergency: true, ..Default::default() });
+
+    simulation.run_for(NOTICE_TTL / 3 - SECOND / 10);
+
+    let alerts = list_node_alerts(&simulation);
+    assert!(!alerts.contains(&AlertKind::MoveRequired), "bug 96.10: the alert is early");
+}
