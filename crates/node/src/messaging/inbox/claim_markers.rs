@@ -130,10 +130,13 @@ impl UnreportedReleases {
             let marker = Marker::Released(message.send.id, message.release_count);
             let claim = build_message_claim(services, key, message, true);
             let marker = build_marker(services, key, claim, marker);
+            // The claim's own report may be lost. Another backup would then process the message as new,
+            // and report nothing that overrides this release.
             if services.is_attached(key.agent) {
+                services.identity.report_claim(services.context, key.agent, claim);
                 services.identity.report_claim(services.context, key.agent, marker);
             } else {
-                self.0.entry(key.agent).or_default().push(marker);
+                self.0.entry(key.agent).or_default().extend([claim, marker]);
             }
         }
     }

@@ -344,3 +344,28 @@ fn release_of_a_detached_agent_counts_only_if_no_recovery_follows() {
         assert_eq!(reason, is_stale.then_some(FailureReason::OutcomeUnknown));
     }
 }
+
+#[test]
+fn release_whose_claim_was_not_logged_lets_no_two_backups_process_a_message() {
+    let (mut simulation, alice, bob) = start_pair();
+    let earlier_backup = simulation.take_backup(BOB_NODE);
+    simulation.filter_frames(FrameAction::Drop, |sender, _, frame| {
+        sender == BOB_NODE && matches!(frame, Frame::Session(SessionFrame::Report { .. }))
+    });
+    let message = simulation.send_message(&alice, &bob, "once");
+    simulation.run_for(SETTLE_TIME / 5);
+    simulation.clear_frame_filter();
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    simulation.run_for(4 * SETTLE_TIME);
+    assert_eq!(simulation.history().count_handler_runs(message), 0);
+    let released_backup = simulation.take_backup(BOB_NODE);
+
+    for backup in [earlier_backup, released_backup] {
+        restore_node(&mut simulation, &bob, &backup);
+        simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+        simulation.run_for(20 * SETTLE_TIME);
+    }
+
+    assert!(simulation.history().count_handler_runs(message) <= 1, "the handler ran twice");
+    simulation.check_promises().unwrap();
+}
