@@ -69,7 +69,7 @@ A second model, which had written none of them either, read these with the same 
 | `e2c29413`, `333ed13e`, `d0803630` | Nothing | They only add tests, and update wire snapshots. |
 | `601a1bd1`, `a6767f29` | Nothing | They change no test or checker. We did not review their product code. |
 
-The narrowed rules have no tests of their own with constructed histories, except `online_latency_ms`. The sweeps below used them from `95f8024e` on.
+The narrowed rules have no tests of their own with constructed histories, except `online_latency_ms`. The release sweeps used them after `8b39fbbc`, and all of them from `f15d3d71` on.
 
 ## The promises
 
@@ -105,3 +105,49 @@ All sweeps used the tightened checker.
 | 2000070400891, 2000070400909 | Seven hubs report a group restore after a change of the federation. That is the symptom of [55.1](bugs/55.1-joined-group-counts-as-restored.md); they were not traced further. |
 | 1000070300288, 1000070401392 | [70.4](bugs/70.4-retry-matches-expired-import.md) |
 | 1000000007184 | [70.2](bugs/70.2-withheld-claim-blocks-reused-key.md) |
+
+## The release sweeps
+
+The release was to get 200,000 new seeds after its last fix. **That is missed:** 104,242 ran, on seven commits, and 32 failed. They needed about 0.2 s of CPU time each, so the target is 11 core-hours,
+and the machine was saturated by other work. Of each 1,000, 200 were plain, 120 each scenarios, quorum and channels, 100 each drains, delegations, replicas and files, and 20 each waiting mail and evacuations.
+The offsets within each range were from 95,000,000 to 97,300,000.
+
+| Commit | New seeds | Failed |
+|---|---|---|
+| `8b39fbbc` | 7,172 | 4 |
+| Two unpublished commits between that and the next, with the fix of 96.1 | 25,170 | 6 |
+| `f15d3d71` | 14,880 | 5 |
+| The code of `df481a86` | 9,940 | 3 |
+| `3e63309c` | 35,200 | 10 |
+| `37edd9b2`, with 94.2 and 98.1 fixed | 11,880 | 4 |
+
+| Seeds | Cause |
+|---|---|
+| 9000096000047 | [96.1](bugs/96.1-lost-task-file-withholds-credit.md), fixed |
+| 7000096408044 | [96.5](bugs/96.5-ended-chain-blocks-later-mail.md), fixed. That fix wrongly assumed that no copy arrives after the expiry ([98.1](bugs/98.1-expired-copy-follows-later-mail.md)). |
+| 96414190, 96603020 | [96.8](bugs/96.8-failed-endorsement-drops-body.md), fixed |
+| 3000096613090 | [96.9](bugs/96.9-owner-proof-waits-for-renewal.md), fixed |
+| 7000096406026 | [96.6](bugs/96.6-later-backup-repeats-sub-agents-message.md) |
+| 2000096800057 | [96.2](bugs/96.2-second-start-repeats-restore.md) |
+| 3000097000062 | [70.3](bugs/70.3-late-counter-discards-later-log.md) |
+| 7000097011083; by their symptom also 7000097031016 and 1000000097205514 | [96.10](bugs/96.10-early-alert-of-lost-hub.md). |
+| 96607191, 2000096202070, 2000096409011, 2000096601117, 2000096804060, 2000097000041, 2000097004037, 2000097005108, 2000097210093 | [96.4](bugs/96.4-recently-restored-cosigner-joins.md), by its symptom only. In all but the last, which we did not read, the alert follows restores, and a change of the federation within 2 s. |
+| 96101128, 96809076, 1000096303038, 1500096611002, 3000095000004, 3000097029001, 1000097031000, 8500096417005 | Gaps of the checker ([96.7](bugs/96.7-checker-rejects-stated-limits.md)) |
+| 9000097034008 | [96.11](bugs/96.11-release-without-logged-claim.md), fixed after the last sweep |
+| 9000097209018 | **Not traced**, and without a bug file or test: a file failed as `too_large` while its recipient's disk was nearly full. |
+| 97206059 | **The same**: an agent stayed missing after its node and both hubs were emptied, and one hub was then restored to a backup. |
+| 3000097033023 | **The same**: an agent waited for its old hub's release, after a forced move and a clone with the secret. |
+
+None got an exemption. The earlier seeds 20854 and 760000588 are now [96.2](bugs/96.2-second-start-repeats-restore.md) and [96.3](bugs/96.3-forged-counter-discards-log.md). For 70.2, 70.3 and 70.4 we found no small, safe fix.
+
+### A faster binary
+
+The sweeps used unchanged sources with the profile `sim`, and so with all of the project's assertions, at `opt-level` 3 with `target-cpu=native`. Only third-party crates had theirs off.
+From the second sweep on they added mimalloc, thin link-time optimization and `-Cprofile-use`, trained on 24 seeds of each range. We did not measure those three apart.
+
+| CPU seconds per seed, 24 seeds each | Plain | Scenarios | Waiting mail | Quorum | Drains | Delegations | Replicas | Evacuations | Files |
+|---|---|---|---|---|---|---|---|---|---|
+| Without the three | 0.21 | 0.27 | 0.68 | 0.20 | 0.15 | 0.28 | 0.18 | 0.70 | 0.27 |
+| With them | 0.14 | 0.20 | 0.48 | 0.13 | 0.12 | 0.20 | 0.13 | 0.51 | 0.19 |
+
+Both binaries reported the same counts of notices, attaches and handler runs. Signature checks took a fifth of the time before. We did not cache them, so that the sweeps ran the product's own code.

@@ -16,7 +16,7 @@ The simulator's [long sweeps](../checker-review.md#the-release-sweeps).
 | 1500096611002 | A recovered sender's task request met a watermark of its stream, and failed as `outcome_unknown` ([2.7](2.7-restore-fails-waiting-mail.md)). | It allows that for the message, but not for its task. |
 | 96809076 | A restarted primary confirmed a stored attachment to the node process that already had it. | It counts that as a second grant of the epoch. |
 | 3000097029001 | A node raised `move_required` 6 ms after a hub had sent it the first new notice, which was 7 s old. | It allows a second from that notice's issue, not from its sending. |
-| 8500096417005 | Seven hubs and five replicas ran idle for seven minutes. | Their heartbeats exceed its limit of 400,000 events. |
+| 8500096417005, 1000097031000 | Seven hubs and five replicas ran mostly idle for 7 minutes, or six hubs for 23. | Their heartbeats exceed its limit of 400,000 events. |
 
 ## Fix
 

@@ -450,5 +450,6 @@ components. `scripts/check_bug_index.py --write` generates this page. The
 - [96.5](96.5-ended-chain-blocks-later-mail.md) A stored claim whose chain has ended blocks its sender's later mail
 - [96.8](96.8-failed-endorsement-drops-body.md) A body that follows its failed endorsement is dropped
 - [96.9](96.9-owner-proof-waits-for-renewal.md) A drained hub withholds a notice for hours after its group's restore
+- [96.11](96.11-release-without-logged-claim.md) Two backups process a message whose release was logged without its claim
 - [98.1](98.1-expired-copy-follows-later-mail.md) An expired copy makes a claim valid after later mail has passed it
 - [99.1](99.1-successor-waits-for-replaced-hub.md) A hub's successor waits for the hub that it replaces
