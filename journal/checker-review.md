@@ -108,9 +108,9 @@ All sweeps used the tightened checker.
 
 ## The release sweeps
 
-The release was to get 200,000 new seeds after its last fix. **That is missed:** 104,242 ran, on seven commits, and 32 failed. They needed about 0.2 s of CPU time each, so the target is 11 core-hours,
+The release was to get 200,000 new seeds after its last fix. **That is missed:** 118,442 ran, on eight commits, and 36 failed. They needed about 0.2 s of CPU time each, so the target is 11 core-hours,
 and the machine was saturated by other work. Of each 1,000, 200 were plain, 120 each scenarios, quorum and channels, 100 each drains, delegations, replicas and files, and 20 each waiting mail and evacuations.
-The offsets within each range were from 95,000,000 to 97,300,000.
+The offsets within each range were from 95,000,000 to 97,400,000.
 
 | Commit | New seeds | Failed |
 |---|---|---|
@@ -120,6 +120,7 @@ The offsets within each range were from 95,000,000 to 97,300,000.
 | The code of `df481a86` | 9,940 | 3 |
 | `3e63309c` | 35,200 | 10 |
 | `37edd9b2`, with 94.2 and 98.1 fixed | 11,880 | 4 |
+| `c4124a2f`, with 96.11 fixed | 14,200 | 4 |
 
 | Seeds | Cause |
 |---|---|
@@ -133,9 +134,11 @@ The offsets within each range were from 95,000,000 to 97,300,000.
 | 7000097011083; by their symptom also 7000097031016 and 1000000097205514 | [96.10](bugs/96.10-early-alert-of-lost-hub.md). |
 | 96607191, 2000096202070, 2000096409011, 2000096601117, 2000096804060, 2000097000041, 2000097004037, 2000097005108, 2000097210093 | [96.4](bugs/96.4-recently-restored-cosigner-joins.md), by its symptom only. In all but the last, which we did not read, the alert follows restores, and a change of the federation within 2 s. |
 | 96101128, 96809076, 1000096303038, 1500096611002, 3000095000004, 3000097029001, 1000097031000, 8500096417005 | Gaps of the checker ([96.7](bugs/96.7-checker-rejects-stated-limits.md)) |
-| 9000097034008 | [96.11](bugs/96.11-release-without-logged-claim.md), fixed after the last sweep |
+| 9000097034008 | [96.11](bugs/96.11-release-without-logged-claim.md), fixed |
+| 2000097310021, 2000097310027, 2000097310042 | The symptom of 96.4. We did not read them. |
 | 9000097209018 | **Not traced**, and without a bug file or test: a file failed as `too_large` while its recipient's disk was nearly full. |
 | 97206059 | **The same**: an agent stayed missing after its node and both hubs were emptied, and one hub was then restored to a backup. |
+| 1000097309052 | **The same**: a queue counted a message that it never offered. |
 | 3000097033023 | **The same**: an agent waited for its old hub's release, after a forced move and a clone with the secret. |
 
 None got an exemption. The earlier seeds 20854 and 760000588 are now [96.2](bugs/96.2-second-start-repeats-restore.md) and [96.3](bugs/96.3-forged-counter-discards-log.md). For 70.2, 70.3 and 70.4 we found no small, safe fix.
