@@ -10,6 +10,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [reproducer-verdicts](reproducer-verdicts.md) | Five reproducers that ended with an error on 0.3 |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | Latency and CPU time of 0.3 against 0.2 |
 | [figures-of-0.1](figures-of-0.1.md) | All measurements from before failover, with the runs of 1,000 hubs |
+| [figures-of-0.2](figures-of-0.2.md) | Workloads that were last measured on 0.2 |
 | [promises-against-0.3](promises-against-0.3.md) | Each guarantee that reads differently than in 0.3, and why |
 | [checker-review](checker-review.md) | Whether each changed checker and test is as strict as in 0.3 |
 | [baseline](baseline.md) | The untuned version against which gains are measured |

@@ -34,7 +34,7 @@ Unfinished messages always have an entry, so no failure is late. The price is ei
 
 ## Memory and latency
 
-`scenarios/limits/soak.toml` runs for two hours. **That run has not been made.** We ran 168 s of it with 3 hubs, 3 nodes, 6,000 messages a second and a `message_ttl` of 40 s, on 8 cores.
+`scenarios/limits/soak.toml` runs for two hours. Before [that run](#two-hours) we ran 168 s of it with 3 hubs, 3 nodes, 6,000 messages a second and a `message_ttl` of 40 s, on 8 cores.
 Records last at least 10 minutes, so that build had 40 s in `MIN_RETENTION`, `MIN_OUTCOME_RETENTION` and `MIN_LIFETIME`. Sizes are peaks in MiB, summed over the processes.
 
 | From second | 0 | 28 | 56 | 70 | 98 | 112 | 126 | 154 |
@@ -52,8 +52,22 @@ By the code, only the runs' lists of partitions grow with the store, at 0.1% of 
 It now gives each agent a turn within the minute. The same run then had no peaks: at most 146 MiB and a p99 of 93 ms, whose growth was 1.00. The hubs' memory **still grew by a factor of 1.27,** against a bound of 1.1.
 The run is too short to tell a cache that fills from a leak.
 
+## Two hours
+
+The whole scenario passed at `8b39fbbc`, on 6 cores of its own: 21,600,483 messages, all delivered. Every 5 s we evicted the stores from the page cache with `posix_fadvise`.
+In samples before an eviction, 0.2 to 1.3 GiB of the run's files were cached, and the stores had about 3.5 GiB. The growth factors were 0.94 to 1.00 for memory and disk, so the hubs' growth above was a cache that filled.
+
+| From minute | 0 | 10 | 20 | 30 | 40 | 50 | 60 | 70 | 80 | 90 | 100 | 110 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Hubs: memory, MiB | 490 | 389 | 479 | 456 | 492 | 470 | 647 | 482 | 484 | 476 | 525 | 480 |
+| Nodes: memory, MiB | 691 | 577 | 807 | 663 | 664 | 622 | 893 | 648 | 652 | 677 | 784 | 628 |
+| Both: disk, GiB | 1.6 | 2.5 | 3.6 | 3.5 | 3.4 | 3.7 | 3.8 | 3.5 | 3.4 | 3.5 | 3.7 | 3.4 |
+| p50, ms | 390 | 72 | 130 | 70 | 170 | 76 | 76 | 62 | 78 | 74 | 800 | 73 |
+| p99, s | 20 | 2.3 | 8.9 | 2.4 | 2.1 | 0.77 | 7.2 | 0.32 | 0.95 | 1.4 | 5.5 | 0.22 |
+
+The machine's other cores and its one disk served builds and tests, at load averages of up to 500. The longest wait was 70 s. So the run does not show a flat latency, only one without a trend.
+
 ## What stands in the way
 
-- The growth of the hubs' memory above.
-- A page cache that is smaller than the store is untested. Beyond 8 million rows, each new message also reads filters from the file, on the machine's thread.
+- The latency of a long run on a quiet disk is unmeasured. Beyond 8 million rows, each new message also reads filters from the file, on the machine's thread.
 - The migration rewrites every record before the node starts. Its time on a day's store is unmeasured.

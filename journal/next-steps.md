@@ -2,15 +2,15 @@
 
 `docs/performance.md` has the figures. This is what remains, most important first.
 
-## Before the release
+## Wrong answers and weaker promises
 
 | What | Next step |
 |---|---|
-| Any agent's token can use up its invitation's share with sub-agents ([87.6](bugs/87.6-sub-agents-use-up-the-share.md)). | Make their creation a right that the operator gives a token. |
-| A planted backup in a bucket is restored (89.2). | Authenticate backups with a key from `secrets/`. |
-| A file in a task's result or a dead letter breaks a client of 0.3 (86.5). | |
 | Cases that are weaker than in 0.3 | [promises-against-0.3.md](promises-against-0.3.md) |
-| Fixes that only their authors have checked | The reviews' own fixes ([access](access-and-upgrade-review.md), [organizations](organizations-review.md), [scale](scale-review.md), [lost machines](lost-machines-review.md)), their changes to checkers, and the limits on races |
+| A sub-agent's handler can run twice after two restores (96.6). | See its [file](bugs/README.md). |
+| A heavily overloaded node reports expiries up to 10 s late, and a mass rotation ends the tasks of detached agents. | Seen only in [the platform's run](scale-runs.md#the-release), and without a test. |
+| Fixes that only their authors have checked | 94.2, 96.11 and 98.1, the last three changes to the node. [release-review.md](release-review.md) says what was attacked, and what was only read. |
+| The simulator does not order inputs as the server does: its receipts never overtake bulk frames. | 1,500 seeds passed with a temporary patch. Share the server's queue. |
 
 ## Scale
 
@@ -18,24 +18,25 @@
 
 | Required | Measured | What stands in the way, and the next step |
 |---|---|---|
-| 1,000 hubs: longest wait 10 s | 22.8 s; 28.6 s with a power loss, and 7.4 s before it | A hub's start under load. The final rules for races have not run on separate machines, and no run has lost a whole data center. |
-| 25,000 messages a second through a hub with 500,000 agents | It forwards a fifth of that, and delivers almost nothing. | Its one thread. Receipts also lag far behind handlers in `limits/cold-overload`, which is not traced ([large-group.md](large-group.md)). |
+| 1,000 hubs: longest wait 10 s | 18.2 s; 28.6 s with a power loss | Probably the backoff of a cut pair's search for a transit hub, and a hub's start under load. No run of that size has lost a whole data center. |
+| 25,000 messages a second through a hub with 500,000 agents | The platform delivers 49% of its messages, with a revocation p99 of 19 s. | That hub's one thread, at 64 µs per message where 40 are allowed. After a failover under overload it delivers almost nothing for 15 to 25 s ([large-group.md](large-group.md)). |
 | A fault adds at most 3 s. | An agent that rotates while its home hub is away waits for that hub. | Only the home hub signs notices. |
-| Hubs' CPU per message grows by a quarter from 40 hubs. | 7 to 27% from 121 | Two handshakes per pair of hubs |
+| Hubs' CPU per message grows by a quarter from 40 hubs. | 7 to 27% from 121 hubs that aggregated, which they no longer do. The design target was not run with 40. | Two handshakes per pair of hubs |
 
-The choice of transit hubs is random, so the test of 47 broken paths exceeds its 30 s with about one seed in six. `limits/starved-hubs` has no group with three starved cosigners, since such a group missed its bound.
+The choice of transit hubs is random, so the test of 47 broken paths exceeds its 30 s with about one seed in six. `limits/starved-cosigners` misses its p99 of 150 ms, with 158 to 1,900.
 
 ## Latency
 
 | Required | Measured | What stands in the way, and the next step |
 |---|---|---|
-| Overhead on 40 machines: p50 30 ms, p99 150 ms | 28.5 to 41; 211 to 2,030. With 8 cores at the largest hub 16; 80 to 107. | CPU time on the busiest machine ([main-job.md](main-job.md)). Trace why its tail may be worse than in 0.3, and the two handovers per run. |
-| `delivered` within one area: p50 35 ms | 46 to 60; with those cores 25 | The same |
-| A lone message costs 30% less | See [Performance](../docs/performance.md#messages). | Frames and syncs ([cpu-per-message.md](cpu-per-message.md)). About 24 steps and 12 syncs remain ([lone-message-cost.md](lone-message-cost.md)). |
+| Overhead on 40 machines: p99 150 ms | 108, 114, 486 and 499 | CPU time on a busy machine whose host takes 44% of it ([main-job.md](main-job.md)) |
+| `delivered` within one area: p50 35 ms | 26 to 35.5 | The same |
+| Six hubs at 833/s: twice NATS | 1.9 to 2.4 times | Four consecutive syncs |
+| A lone message costs 30% less | 9 to 10% less in the latest runs | Frames and syncs ([cpu-per-message.md](cpu-per-message.md)). About 24 steps and 12 syncs remain ([lone-message-cost.md](lone-message-cost.md)). |
+| A slow cosigner at most doubles the p99. | Four times in one phase | Not traced |
 | 200 streams of 50 tokens a second, at most 100 ms late | Met from one agent. From 200 agents the p99 is 105 to 115 ms, and across 80 ms 139 to 151. | One envelope for the chunks of many tasks ([token-streams.md](token-streams.md)) |
 
 TCP's slow start is unmeasured, since the test network's MTU was 60,000. Holding an envelope at the primary would save a distant node one of three round trips ([quorum-log.md](quorum-log.md#two-further-ideas)).
-The runs on 40 machines predate resumed sessions, the machine thread and the congestion windows.
 
 ## Peak load
 
@@ -43,13 +44,23 @@ The runs on 40 machines predate resumed sessions, the machine thread and the con
 
 | What remains | What stands in the way, and the next step |
 |---|---|
-| The rates of six hubs, one hub and one node | Cache misses on each machine's one thread ([several-cores.md](several-cores.md), [node-throughput.md](node-throughput.md)). Four node processes take twice as much as one. The relay is not spread over threads. |
-| 20,000 messages a second into one node have a p99 of 1 s. | The rate holds, but a third as many sends are first refused with `backpressure`, and the hottest recipients make the tail. |
-| The key leak's mail has a p99 of 5.5 to 6.9 s. | It waits for the home hub's return and its catch-up ([key-leak.md](key-leak.md)). One revocation p99 of 4.6 s is not traced. |
-| Other mail during 20,000 rotations at once | All cores are busy, and mail of a rotating agent waits twice as long as the rest. Untried: sign the rotations of recently active agents first. |
-| Overload | Mail that shares an overloaded node waits with it. A restarted sender retransmits its backlog, paced, instead of probing. Mail for an agent that is only attaching is still stored ([overload.md](overload.md)). Send records lowered the goodput by about 15% in one run ([endorsements.md](endorsements.md)). |
+| Six hubs hold 30,000 messages a second in one run of three. One hub holds 25,000 with a p99 of 0.4 s, not 0.25. | Cache misses on each machine's one thread ([several-cores.md](several-cores.md), [node-throughput.md](node-throughput.md)). The relay is not spread over threads. That p99 was 0.2 s before. |
+| One node takes 15,700 to 18,600 messages a second, not 20,000. | Four node processes take twice as much as one. An earlier build took 19,300. |
+| Other mail waits 2 to 2.5 s during 20,000 rotations at once, as in 0.3. | All cores are busy, and mail of a rotating agent waits twice as long as the rest. Untried: sign the rotations of recently active agents first. |
+| Overload | Mail that shares an overloaded node waits with it. A restarted sender retransmits its backlog, paced, instead of probing. Mail for an agent that is only attaching is still stored ([overload.md](overload.md)). Send records lowered the goodput by about 15% in one run ([endorsements.md](endorsements.md)). Five times the highest rate did not run. |
 | Steps that grow with the agent count | A process's start, an acting primary's loading of notices, `wake_queues`, and two checks in a node's status ([node-sessions.md](node-sessions.md)) |
-| Bounded state | The two-hour soak has not run, nor one with a small page cache. In three minutes the hubs' memory still grew ([bounded-state.md](bounded-state.md)). A node with 100,000 agents took 2.33 KiB for each, against 2.28. The hubs of `hub-restore` peak at 2.5 GB, up from 1.96, which is not traced. |
+| Bounded state | The soak's latency was measured only on a busy disk ([bounded-state.md](bounded-state.md)). Loaded hubs take nearly twice the memory of 0.3, which is not traced. |
+
+## Size
+
+| Goal | Now |
+|---|---|
+| At most 35 unfixed bugs | See [the index](bugs/README.md); over twice that. |
+| Under 65,000 words in `docs/` | About 70,000. A second reader found little repetition left. |
+| Hub, node and runtime do not grow, apart from new features. | From 74,000 lines to 105,000, with those features and their unit tests |
+| Only migrations know about old releases. | `send_comparison.rs`, the token inventory, the secrets and the access keys still do. |
+| The hub imports only downwards. | A test checks that. The type of replies, which the shared context names, still refers to the components' reports. |
+| CI takes at most 12 minutes. | Its real-process suites now run in turn, which is slower and more reliable. |
 
 ## Standbys, files and workers
 
@@ -72,16 +83,10 @@ One fix was withdrawn, and is in the history only: `15d92a09` for [7.13](bugs/7.
 
 ## Failing seeds
 
-Of 26,000 new seeds of all kinds, on four commits up to `110086a6`, 5 failed. [checker-review.md](checker-review.md) lists them. A seed replays only while the machines and the simulator are unchanged. None got an exemption.
+118,442 new seeds ran for the release, on eight commits, instead of 200,000 on the last one. 36 failed. On the final product code, 14,200 ran and 4 failed.
+[checker-review.md](checker-review.md) lists them with their bugs. A seed replays only while the machines and the simulator are unchanged.
 
-The open causes are [55.1](bugs/55.1-joined-group-counts-as-restored.md) (by its symptom only), [70.2](bugs/70.2-withheld-claim-blocks-reused-key.md), [70.3](bugs/70.3-late-counter-discards-later-log.md) and [70.4](bugs/70.4-retry-matches-expired-import.md).
-In 55.1's seeds the cosigners' restores were under a minute old, so its fix does not apply to them.
-
-At `d6bb1818`, seed 760000588 raised `unconfirmed` without a cause that the checker knows. In a group of two, the home hub was wiped just as it sent an attach's reply, and the other hub falsified its counter.
-The group dropped its log, and the node had never seen the attach. The exemption `LostAttach` does not count a dishonest member, and we did not widen it.
-
-Seed 20854, one of 4,000 more at `f4839dca`, has no bug file or test yet. One of two hubs was restored, installed the other's log, and was killed before it had compared its own counter.
-At its next start it counted as restored in every group again. The other hub was wiped just then, so the group discarded a log that was intact. That errs on the safe side, but breaks the quorum log's first invariant.
+Four have no known cause, bug file or test: 9000097209018 (a file failed as `too_large` on a nearly full disk), 97206059 (an agent stayed missing), 3000097033023 (a move stayed stuck), and 1000097309052 (a queue counted mail that it never offered).
 
 At `caeffa21`, 10 of 50,000 failed, seven of them quorum seeds. Seed 600010154 was an error of the checker that we have not confirmed as fixed: it required a claim's digest in a batch although the
 members had stored a horizon that covers it. [The review of the quorum log](quorum-log-review.md#seeds-that-still-fail) lists other earlier failures.
@@ -90,13 +95,13 @@ members had stored a horizon that covers it. [The review of the quorum log](quor
 
 | Check | What we know |
 |---|---|
-| 200,000 seeds | The last run of that size was on 0.2. |
+| 200,000 seeds | The last run of that size was on 0.2. It takes about 11 core-hours. |
+| The audit | Its [runs](release-audit.md) precede the last two fixes in the node. |
 | `scripts/test-audit --seed 197 --duration 240 --rate 60 --long-faults` | On 0.2, in one of two runs, a `retry` just after its node's crash failed as `outcome_unknown`. That matches [2.11](bugs/2.11-earlier-recovery-fails-new-mail.md), but we did not confirm the recipient's mail fence. |
 | Rule removals and fuzzing | No seed below 5,000 exposes the removal of `AgentReadNeedsQuorum`. The last long runs predate 0.3, whose new rules have no switches. |
 | The model of the quorum log | It lacks the [rules that we changed](quorum-log.md#where-we-left-the-models-rules), and the first view after an upgrade. |
 | `test_resumed_worker_skips_the_answer_to_another_attempt` | It hung once in about 130 runs, with the request back in its queue. It did not recur in 340 more, and is not explained. |
 | `network_of_another_file_delays_the_links_and_is_not_overhead` | It once counted no syncs of hubs in a phase of 1 s, on a loaded machine. Its phase now takes 5 s. We did not confirm that a late sample was the cause. |
-| `emergency-rotations` at full size | Only a copy of 70 s has run on a quiet machine, where it passed. |
 | `replica-loss` | One of five runs never finished its drain, on an overloaded machine. No logs were kept. |
 | The audit's `check_outbox_durability` | It failed once, through bug 19.3, and can again. |
 
@@ -110,7 +115,14 @@ An independent model compared the checkers with the open bugs. These exemptions 
 | Lab | Clones, corruption, lost hosts and killed consumers excuse failures for the rest of a run. | About ten conditions |
 | Audit | | Six conditions |
 
-No test bounds the counts.
+No test bounds the counts. A second reader found that four recent changes to the audit also accept too much, and they are not narrowed yet:
+
+| Commit | Accepts |
+|---|---|
+| `f3e51147` | Any number of repeated `restored` alerts from a restored hub. The repetition that prompted it is not traced. |
+| `0079f264` | Any gap in a channel between two reads that are 10 s apart |
+| `b934190a` | A brief, false request for `--lost-rotations` |
+| `a0f04e68` | Every detached rotation of an agent that has ever revoked a delegation, and not only one that overlaps the revocation |
 
 ## Other possible wrong answers
 
@@ -146,10 +158,10 @@ The figures below are from 0.2.
 
 | Miss | What we know | Next step |
 |---|---|---|
-| `cloned-identity` misses its 99.5% on saturated machines. With nodes 300 ms from their hub, so does `node-restore` its 99.9%. | Each claim whose confirmation is in transit fails ([inbox-session-log.md](inbox-session-log.md)). | Tell the next process the last confirmed version. |
+| With nodes 300 ms from their hub, `node-restore` misses its 99.9%. | Each claim whose confirmation is in transit fails ([inbox-session-log.md](inbox-session-log.md)). | Tell the next process the last confirmed version. |
 | Small messages wait over 100 ms beside 16 MiB payloads. | | Fetch payloads apart from polls. |
 | 5,000 rotations at once take 3.5 s or more, and the full drain was not measured again. Creating 100,000 agents takes 14.6 s, against 8.3 s with 0.1. | Not traced | Measure them on a steady machine. |
-| No soak of two hours has run on the final code. A node's disk grows by 4.5 MiB an hour. | Pins are never evicted, since that would forget revocations. | |
+| A node's disk grows by 4.5 MiB an hour. | Pins are never evicted, since that would forget revocations. | |
 | Hub, node and runtime grew from 38,388 lines to 59,867, and from about 490 constants to 650, tests included. The goal was fewer lines and half the constants. | Views, the session log, tunnels, the ledger and task ownership are new. The checkers stay apart ([two-checkers.md](two-checkers.md)). | Merge the hub's and the node's transmitters. |
 | Random runs miss 13 of 57 rule removals within 10,000 seeds. | Each has a scripted test. | |
 | The walkthrough and the design review predate failover. | | |

@@ -92,6 +92,22 @@ One earlier run of each at `c2ea6950`, on such a machine, gave these times to `d
 | `bursts` | Other mail's longest wait 2,020 and 2,310 ms |
 | `hot-hub-overload` | 41,300/s of 56,000; p99 of `control` 64 ms, and of `normal` 1,830 ms |
 
+## The release
+
+Three series alternated with 0.3, each on another machine with 32 cores. [Performance](../docs/performance.md#peak-load) has their runs.
+
+| Commit | Scenarios |
+|---|---|
+| `8b39fbbc` | `large-node-restart`, `hot-hub-failover`, `backlog-drain` |
+| `c85000bf`, before the overload's fixes | `key-leak`, `bursts`; once each `aged-log-failback`, `hot-hub-overload`, and `hub-outage` on 16 cores |
+| `66665342`, after them | `latency`, `throughput`, `memory`, `hot-hub`, `hot-node-in-20k`, `hot-node-out-20k` |
+
+**0.3 does much better on these machines than its earlier figures said,** which came from about 10 shared cores. Its failover took 2.3 to 2.7 s instead of 96, its drain 40 s instead of 80, and in `bursts` it is about as fast as 0.4.
+In the third series the host took more CPU time in each later run: the machine's cores waited for 1, 16, 8, 135, 388 and 192 s. `memory` printed nothing in three of its six runs, probably at its time limit of 100 s.
+
+**Two figures are worse than before.** `hot-hub`'s p99 was 351 to 447 ms, against 184 to 223 in four earlier runs on quiet hosts. `hot-node-in-20k` had 5.5 to 9 s, against 0.9 to 3.8.
+Send records and the overload's fixes came in between, and this series does not separate them from the machine.
+
 ## Where the time goes
 
 These are the first runs of `hot-hub-failover` (series B) and `hot-hub` (series A). The limit is 7 ms to the handler, and 10 ms to `delivered`.

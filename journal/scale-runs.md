@@ -96,3 +96,44 @@ A run between those, at `35ad7058`, profiled the largest hub. We released its ma
 **What stands in the way** is that one thread. It spends about 100 µs per forwarded envelope on these machines, and has 20. The profile is flat, so no local change gains five times, while the machine's other cores are idle.
 That it delivers far less than it forwards is a second fault, which we have not traced. The next design must divide a hub's agents among threads, or at least answer lookups and verify events elsewhere.
 The index-block cache was enlarged after this profile, and its gain by itself is not measured. [large-group.md](large-group.md) has the work on one machine.
+
+## The release
+
+Both ran once at `50752b7b`, with the final rules for races and [the overload's fixes](large-group.md). The later fixes in the node are not included.
+
+**The design target** delivered all 5,391,092 messages with no violation, and missed only the longest wait: 18.2 s against 10. The p99 was 1,240 ms, the burst's 1,270, and the revocations' 501.
+One machine lost over half its CPU time to its host for the whole run, and did not collapse. At least one rotation has no recorded end.
+
+| Phase | `delivered`: p50; p99; longest, ms | Hubs finished, ms after the phase: 50%, 90%, last | Computing; kernel and sending; disk wait; stolen; idle | Per message: hubs' and nodes' CPU, ms; packets |
+|---|---|---|---|---|
+| First 5 s | 422; 2,010; 5,970 | 1,050, 1,650, 4,040 | 24%; 27%; 9%; 8%; 32% | 12.3; 4.8; 330 |
+| 21,000/s | 265; 1,260; 5,590 | 488, 802, 3,060 | 18%; 22%; 11%; 8%; 41% | 6.4; 4.4; 171 |
+| And 208 rotations/s | 192; 708; 5,090 | 442, 603, 2,850 | 17%; 21%; 11%; 6%; 45% | 5.6; 4.3; 159 |
+| 51 hubs stop | 246; 1,190; 7,130 | 492, 2,580, 4,590 | 19%; 23%; 11%; 6%; 40% | 7.0; 4.5; 205 |
+| They return | 219; 858; 14,600 | 461, 611, 14,100 | 20%; 24%; 11%; 6%; 39% | 7.4; 4.4; 217 |
+| Afterwards, with the burst | 327; 1,130; 18,200 | 437, 588, 988 | 20%; 24%; 11%; 6%; 38% | 3.7; 3.3; 121 |
+
+The last ones were first contacts between machines with idle time, and at least four hubs had one that took over 10 s. The longest went to hub 501, and two others to hub 0. Both had just been restored.
+We infer that those pairs were cut, and that the search for a transit hub had backed off while its target was down. So the earlier guess, that the eightfold backoff alone caused run C's 22.8 s, was wrong or incomplete.
+Each dialer also searches alone, and does not learn which transit hub worked for another. Neither is fixed.
+
+**The platform,** again with 42 hubs on 25 machines, no longer stops delivering, but still fails.
+
+| | `d286e95f` | `50752b7b` | Required |
+|---|---|---|---|
+| Background delivered; about 43% of it does not involve the largest hub | 42% | 57% | all |
+| Delivered to the busy node | 1.0% | 21% | all |
+| Tasks completed, of 57,000 | 1 | 5,405 | all |
+| Revocation p50; p99, s | 4.8; 25 | 2.2; 18.9 | p99 2 |
+| Before the faults: computing; kernel and sending; disk wait; stolen; idle | 24%; 20%; 12%; 7%; 38% | 23%; 19%; 12%; 6%; 40% | |
+| The largest hub's cores in use, of 8 | 1.7 | 1.8 | |
+| Violations of P4 | 0 | **212,603** | none |
+
+No key check failed, and no handler ran twice. The violations are these:
+
+| Count | Finding | What we know |
+|---|---|---|
+| 202,744 | Not final at the drain's end | The examples were accepted a minute late, after refusals, and had not expired yet. |
+| 1,150 | An expiry was reported over 2 s late | The examples are 5 to 10 s late, and come from the overloaded node. That breaks P4's bound. |
+| 8,707 | A task or its message failed as `restored` or `peer_restored`, although no node was restored | We infer emergency rotations of detached agents, which count as recoveries since [88.2](bugs/88.2-copy-wins-after-lost-link.md). The earlier run lacked that rule. |
+| 2 | `outcome_unknown` with no explaining fault | Just after the lost data center's return; not traced |
