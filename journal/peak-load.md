@@ -105,7 +105,7 @@ Three series alternated with 0.3, each on another machine with 32 cores. [Perfor
 **0.3 does much better on these machines than its earlier figures said,** which came from about 10 shared cores. Its failover took 2.3 to 2.7 s instead of 96, its drain 40 s instead of 80, and in `bursts` it is about as fast as 0.4.
 In the third series the host took more CPU time in each later run: the machine's cores waited for 1, 16, 8, 135, 388 and 192 s. `memory` printed nothing in three of its six runs, probably at its time limit of 100 s.
 
-**Two figures are worse than before.** `hot-hub`'s p99 was 351 to 447 ms, against 184 to 223 in four earlier runs on quiet hosts. `hot-node-in-20k` had 5.5 to 9 s, against 0.9 to 3.8.
+**Two figures are worse than before.** `hot-hub`'s p99 was 351 to 447 ms, against 184 to 207 in the previous three runs on such a machine; runs before those had up to 741. `hot-node-in-20k` had 5.5 to 9 s, against 0.9 to 3.8.
 Send records and the overload's fixes came in between, and this series does not separate them from the machine.
 
 ## Where the time goes
