@@ -44,8 +44,8 @@ TCP's slow start is unmeasured, since the test network's MTU was 60,000. Holding
 
 | What remains | What stands in the way, and the next step |
 |---|---|
-| Six hubs hold 30,000 messages a second in one run of three. One hub holds 25,000 with a p99 of 0.4 s, not 0.25. | Cache misses on each machine's one thread ([several-cores.md](several-cores.md), [node-throughput.md](node-throughput.md)). The relay is not spread over threads. That p99 was 0.2 s before. |
-| One node takes 15,700 to 18,600 messages a second, not 20,000. | Four node processes take twice as much as one. An earlier build took 19,300. |
+| Six hubs hold 30,000 messages a second in one run of three. One hub holds 25,000 with a p99 of 0.26 to 0.46 s, not 0.25. | Cache misses on each machine's one thread ([several-cores.md](several-cores.md), [node-throughput.md](node-throughput.md)). The relay is not spread over threads. |
+| 20,000 messages a second into one node have a p99 of 1 s, and up to 9 s on a slower host. | That rate is the node's limit. Four node processes take twice as much as one. |
 | Other mail waits 2 to 2.5 s during 20,000 rotations at once, as in 0.3. | All cores are busy, and mail of a rotating agent waits twice as long as the rest. Untried: sign the rotations of recently active agents first. |
 | Overload | Mail that shares an overloaded node waits with it. A restarted sender retransmits its backlog, paced, instead of probing. Mail for an agent that is only attaching is still stored ([overload.md](overload.md)). Send records lowered the goodput by about 15% in one run ([endorsements.md](endorsements.md)). Five times the highest rate did not run. |
 | Steps that grow with the agent count | A process's start, an acting primary's loading of notices, `wake_queues`, and two checks in a node's status ([node-sessions.md](node-sessions.md)) |

@@ -105,8 +105,15 @@ Three series alternated with 0.3, each on another machine with 32 cores. [Perfor
 **0.3 does much better on these machines than its earlier figures said,** which came from about 10 shared cores. Its failover took 2.3 to 2.7 s instead of 96, its drain 40 s instead of 80, and in `bursts` it is about as fast as 0.4.
 In the third series the host took more CPU time in each later run: the machine's cores waited for 1, 16, 8, 135, 388 and 192 s. `memory` printed nothing in three of its six runs, probably at its time limit of 100 s.
 
-**Two figures are worse than before.** `hot-hub`'s p99 was 351 to 447 ms, against 184 to 207 in the previous three runs on such a machine; runs before those had up to 741. `hot-node-in-20k` had 5.5 to 9 s, against 0.9 to 3.8.
-Send records and the overload's fixes came in between, and this series does not separate them from the machine.
+In that series `hot-hub` and `hot-node-in-20k` were slower than in most earlier runs, and we suspected the overload's fixes. A fourth series alternated the commits before and after them, on a host that took almost no CPU time.
+
+| p99 to `delivered`, ms | `8b39fbbc` | `9ce9f42f` |
+|---|---|---|
+| `hot-hub` | 338, 364, 288 | 256, 455, 258 |
+| The same to the handler, which the scenario bounds at 250 | 261, 297, 221 | 191, 384, 192 |
+| `hot-node-in-20k`, at 19,100 to 19,400 a second | 552, 914, 1,550 | 1,230, 807, 1,080 |
+
+The ranges overlap, so it shows no cost of those fixes. The third series' machine is the likelier cause.
 
 ## Where the time goes
 
